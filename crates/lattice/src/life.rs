@@ -40,8 +40,8 @@ pub struct Life {
     date: Option<Date>,
     /// Stands for the others, which concurrent requests gave. It counts if a request replaces only `date`.
     rival: Option<Date>,
-    /// The time of the earliest request that gave this life a date.
-    began: Time,
+    /// The time of the request that last moved the date.
+    dated: Time,
     /// When the previous life ended. Writes from before then are late.
     ended: Time,
 }
@@ -156,15 +156,8 @@ impl Life {
             // It was meant to outlast the old life, so its writes join this one.
             self.ended = Time::ZERO;
         }
-        // Its request belongs to a life that was over before this one began, though none of that had been saved.
-        if origin.time() < new.at && new.at <= self.began {
-            self.ended = self.ended.max(new.at);
-            return;
-        }
-        self.began = if self.date.is_some() { self.began.min(origin.time()) } else { origin.time() };
-        // It had already passed when a later one was saved.
-        let outdates = |date: Date| new.at < date.at && new.at.as_millis() < date.given_by.time().as_millis();
-        if self.date.is_some_and(|date| date.given_by != origin.stamp && outdates(date)) {
+        // It had already passed when the key was given a later one.
+        if new.at <= self.dated && self.date.is_some_and(|date| date.given_by != origin.stamp) {
             return;
         }
         let unseen = |date: Option<Date>| date.filter(|date| !origin.saw(date.given_by));
@@ -177,6 +170,9 @@ impl Life {
             }
             [_, only, _] => only,
         };
+        if self.date == Some(new) {
+            self.dated = origin.time();
+        }
     }
 }
 

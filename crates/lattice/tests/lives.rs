@@ -32,27 +32,6 @@ fn a_window_has_neither_the_earlier_nor_the_late_counts_of_the_last() {
 }
 
 #[test]
-fn a_late_count_stays_out_of_the_next_window_though_it_is_the_first_of_its_own() {
-    let (next, late) = ([90, 100, 101, 200], [90, 99, 102, 100]);
-    assert_counts(&[next, late], &[(199, 1), (200, 0)]);
-    assert_counts(&[next, late, [90, 98, 103, 100], [104, 105, 106, 200]], &[(199, 2), (200, 0)]);
-    assert_counts(&[[0, 1, 2, 100], [190, 200, 201, 300], [190, 199, 202, 200]], &[(299, 1), (300, 0)]);
-}
-
-#[test]
-fn a_write_that_outlasts_its_own_date_stays_if_others_kept_the_key_alive() {
-    assert_counts(&[[0, 10, 11, 110], [90, 100, 101, 200], [0, 5, 102, 95]], &[(199, 3), (200, 0)]);
-    assert_counts(&[[90, 100, 101, 200], [0, 50, 102, 150], [0, 5, 103, 95]], &[(199, 3), (200, 0)]);
-}
-
-#[test]
-fn a_past_date_empties_a_key_unless_it_had_passed_when_a_later_one_was_saved() {
-    let first = [0, 50_000, 51_500, 900_000];
-    assert_counts(&[first, [51_500, 51_600, 52_000, 51_000]], &[(53_000, 0)]);
-    assert_counts(&[first, [51_500, 51_600, 52_000, 50_000]], &[(53_000, 2)]);
-}
-
-#[test]
 fn a_renewal_that_began_in_time_keeps_the_key() {
     assert_counts(&[[0, 1, 2, 100], [90, 99, 150, 900]], &[(899, 2), (900, 0)]);
 }

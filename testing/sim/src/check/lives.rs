@@ -16,15 +16,12 @@ pub struct Event {
     pub record: Option<usize>,
     /// When its request was made.
     pub time: u64,
-    /// When its record was saved.
-    pub saved: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Date {
     at: u64,
     giver: Giver,
-    saved: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +44,7 @@ impl Giver {
 /// The indexes of the writes that a reader finds at `now`. `saw` says whether an event's request had seen some dates.
 pub fn found(events: &[Event], now: Time, saw: impl Fn(&Event, Giver) -> bool) -> Vec<usize> {
     // `dates` are those that no later request has replaced, in order.
-    let (mut writes, mut dates, mut ended, mut began) = (Vec::new(), Vec::<Date>::new(), 0, 0);
+    let (mut writes, mut dates, mut ended, mut moved) = (Vec::new(), Vec::<Date>::new(), 0, 0);
     for index in dates_first(events) {
         let event = &events[index];
         let giver = event.record.map_or(Giver::Reader, Giver::Record);
@@ -55,7 +52,7 @@ pub fn found(events: &[Event], now: Time, saw: impl Fn(&Event, Giver) -> bool) -
         let end = until.filter(|&until| until <= event.time);
         if event.act == Act::Clear || end.is_some() {
             (writes, dates) = (Vec::new(), Vec::new());
-            (ended, began) = (end.filter(|_| event.act != Act::Clear).unwrap_or(0), 0);
+            (ended, moved) = (end.filter(|_| event.act != Act::Clear).unwrap_or(0), 0);
         }
         match event.act {
             Act::Write if event.time >= ended => writes.push(index),
@@ -63,20 +60,20 @@ pub fn found(events: &[Event], now: Time, saw: impl Fn(&Event, Giver) -> bool) -
                 if event.time < ended {
                     ended = 0;
                 }
-                if event.time < at && at <= began {
-                    ended = ended.max(at);
-                    continue;
-                }
-                began = if dates.is_empty() { event.time } else { began.min(event.time) };
-                if dates.last().is_some_and(|it| it.giver != giver && at < it.at.min(it.saved)) {
+                if at <= moved && until.is_some() && end.is_none() {
                     continue;
                 }
                 dates.retain(|date| date.giver != giver && !saw(event, date.giver));
-                dates.push(Date { at, giver, saved: event.saved });
+                dates.push(Date { at, giver });
                 dates.sort_by_key(|date| (date.at, date.giver.last()));
                 if let [a, b, latest] = dates[..] {
-                    let giver = Giver::Through(a.giver.last().max(b.giver.last()));
-                    dates = vec![Date { at: b.at, giver, saved: a.saved.max(b.saved) }, latest];
+                    dates = vec![
+                        Date { at: b.at, giver: Giver::Through(a.giver.last().max(b.giver.last())) },
+                        latest,
+                    ];
+                }
+                if dates.last() == Some(&Date { at, giver }) {
+                    moved = event.time;
                 }
             }
             _ => {}

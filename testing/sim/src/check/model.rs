@@ -226,8 +226,7 @@ impl<'a> Model<'a> {
                 _ => Act::Write,
             };
             let stamped = edit.record.map_or(Time::ZERO, |record| self.saved[record].stamp.time());
-            let time = edit.now.max(stamped - LONGEST_REQUEST).as_millis();
-            Event { act, record: edit.record, time, saved: stamped.as_millis() }
+            Event { act, record: edit.record, time: edit.now.max(stamped - LONGEST_REQUEST).as_millis() }
         });
         let reader = edits.last().map(|edit| edit.run);
         lives::found(&Vec::from_iter(events), now, |event, giver| {
