@@ -76,3 +76,20 @@ One delay looks possible: a gap of over 4 million written keys does not fit in `
 | `hence export --from`, in 3 to 7 parts | 45,000 keys, compared with whole and live exports: under transfers, across a deploy, stepped clocks and a restore, and through an import. No other app's key was in one. A damaged file and ten bad commands were refused | As above |
 
 Rankings had not landed, and were not tried.
+
+## A second reading
+
+Another model, which wrote none of this, read the last changes up to ea35c38a. It built nothing, and ran one small cluster.
+
+**4e5728f6 lost an acknowledged write.** A set holds `old`, and has no date. Two slow requests begin: one adds `z`, and one gives a date 100 ms ahead.
+A third begins 200 ms later, gives a date an hour ahead, and is saved first. The short date is saved next, and `Life::give` takes it for the end of an earlier life.
+So the add gets 200 and is dropped, while `old` stays. That happened 3 times of 3, and `z` stayed in a run with no short date.
+The rule takes a key's first date for the start of its life, but a `Life` cannot tell a new key from one that had a value and no date.
+
+| Also read | Verdict |
+|---|---|
+| `began`, against the two invariants and `Change::applies_to` | Replicas agree. No release has stored the field that it replaces |
+| Erasing dead values in place | No fault found. It waits for every replaced table, scrubs check only values that current rows refer to, and a file with a second name is left. A restart falls back to rewriting. No older release opens these files |
+| The benchmark's audit, the tests of 429s and `/health`, the recipes' tests | As strict or stricter. The two large scaling tests still have only busy gateways |
+| The four new judges of `hence-check` | They assert what they claim, but for streams: any value passes for a row that is empty and was dated in the last 30 s. None races short dates on a key that has a value |
+| Rules | Each `holds` in the code has its rule, and none has gone since 527333a6 |
