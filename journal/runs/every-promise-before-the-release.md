@@ -3,18 +3,19 @@
 A model that wrote none of the code ran the outside cases, and recorded what clients sent and got while nodes failed. It used real processes on one machine, and changed nothing in the product.
 Builds and other tests shared its cores, and the load average was from 60 to 950. So no time here is a measurement. None of its scripts is in the repository.
 
-**It found two wrong answers, and both are fixed. No record lost an acknowledged write.** `hence-check run` did not pass whole: it broke only limits on time, and it was not run under overload.
+**It found two wrong answers. One is fixed, and the rate limit's is open. No record lost an acknowledged write.** `hence-check run` did not pass whole: it broke only limits on time, and it was not run under overload.
 
-527333a6 and ef8b8635 are trained release builds, and the others are development builds. The last that was checked is 4e5728f6. One change to `/health`, bd027cd4, came after it, and no release build of either was checked.
+527333a6 and ef8b8635 are trained release builds, and the others are development builds. **The final code was not checked.** The last build that was, 4e5728f6, had a fix of the rate limit that 99d1cf09 took back, as it could lose a write.
+A second reading found that loss, and this check did not: its second load never races a write that has no date with one that gives a date.
 
 ## Found
 
 | Finding | Afterwards |
 |---|---|
 | A gateway with no map or no lease gave a route a final 404, and not 503. It did so 37 times in two records, just as gateways started, and to retries of writes too. A gateway that was cut off before a host was added gave 404 to all 300 requests | Fixed in 504a29a1 |
-| The guide's rate limit counted a late call in the next window, if that call was its key's first in its own window. One record of ef8b8635 had four such reads, and a script then repeated it on both release builds | [Fixed](../bugs/late-first-call-counts-in-the-next-window.md) in 4e5728f6. That script and twelve other forms pass |
+| The guide's rate limit counted a late call in the next window, if that call was its key's first in its own window. One record of ef8b8635 had four such reads, and a script then repeated it on both release builds | [Open](../bugs/late-first-call-counts-in-the-next-window.md). That script and twelve other forms passed on 4e5728f6, whose fix was taken back |
 | `hence etcd` exits if its name does not resolve yet, or still gives its old address. With names 10 s late, each control pod of the chart restarted twice before it ran | A known issue. It costs only Kubernetes' back-off |
-| A `memoryMb` of a million or more in a file of the chart's values comes out as `--memory-mb=1.048576e+06` | A known issue |
+| A `memoryMb` of a million or more in a file of the chart's values comes out as `--memory-mb=1.048576e+06` | Fixed in 891beb94, and not tried again |
 | The guide said that an index's entry of 1,000 bytes throws. One of exactly that size was taken, as the code's limit is 1,016 with its separators | Harmless. The guide is reworded |
 
 ## The outside cases on 527333a6
@@ -131,7 +132,7 @@ The numbers are those of [the list](../promises.md).
 | Retries, and receipts that expire: P28 to P33, P35 | The same | Kept |
 | A refusal is true: P34, P185 | The records | Broken for routes, and kept since the fix |
 | The clock: P27, P112 | The records | Kept |
-| Expiry: P153 | The records | No key was read after its date, or missed before it. The rate limit was wrong until its fix |
+| Expiry: P153 | The records | No key was read after its date, or missed before it. **The rate limit can count one call too many** |
 | Values, imports, jobs, sends and watches: P37 to P47, P110 to P114, P140 to P143, P154 to P156 | The records, and `hence-check` | Kept |
 | Indexes, streams, ordered feeds and ids, retired keys and routes | The second load | Kept |
 | Backups, restores, exports and upgrades: P89 to P92, P162, P163 | The same, and the cases | Kept |
