@@ -1,7 +1,7 @@
 # A fleet that is short of CPU
 
 **Problem.** [On 500 machines](runs/five-hundred-machines-again.md), a fleet stayed overloaded until it shrank. Four things that it did about slowness each made it slower. All four were reproduced in the simulation before anything was changed.
-Each figure below is one simulated run. **None of this has run on that fleet,** so it is not known that these were all of the loops.
+Each figure below is one simulated run. [A later run on 500 machines](runs/a-third-evening.md), with these changes and more cores, refused under 1% of its requests, but its leases lapsed as often.
 
 ## 1. Caches left relays that were all slow
 
