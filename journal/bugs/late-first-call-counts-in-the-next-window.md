@@ -9,11 +9,20 @@ A call adds 1 to a key that has no date, and gives it the end of the call's wind
 The newer call found no life to end, so the key's `ended` is still zero and the late add applies. `Life::give` then ignores the late date (`lattice/src/life.rs`).
 Nothing makes the late call run again, as `executor/src/fence.rs` lets the date of a key that was not read be 30 s late.
 
-## Ways to mend it
+## What was tried
 
-Neither has been tried.
-
-| Way | Its price |
+| Way | Result |
 |---|---|
-| Fence a run at each date that it gives to a key which it also changes, read or not | Only a request's first two runs can be fenced so, or a life of 1 ms could never be saved. A third late run would still count wrongly |
-| Drop a record's writes to a key if its own date had passed when the key was given a later one | It is exact, but changes what stored records mean. Stores, caches, relays and the simulation's model must all agree |
+| Drop a record's writes if its own date had passed when the key was given a later one | Not built. It loses a write that outlasts its own date while other requests keep the key alive |
+| Keep when a life was first dated. A late date from before then becomes the end of the previous life (4e5728f6) | It passed thirteen forms of the case and an independent record, but **lost an acknowledged write**, and was taken back. A key may have had a value long before its first date, and the new end dropped other slow requests' writes to it. [A second reading](../runs/read-by-a-newcomer.md#a-second-reading) found that |
+| Fence a run's first two tries at each date that it gives to a key which it also changes | Built, and not run. It loses nothing, and mends any window that is longer than a request. But a call that straddles a window's end would always run again, so the outside case `expiry_clears_its_key_twice`, which must go on passing, could not be set up |
+
+The second way had two more faults. It reused the field that keeps the time of the latest date, and so dropped a rule that 6e8331e6 documents: a date changes nothing if it had passed when the key was given a later one. We took that rule for a bug.
+Going by the later date's stamp in its place failed 1 seed of 100 under `--focus dates`, probably because a request's time can be below the stamp of a write that it has seen. CI ran no seeds with that focus, and now does.
+
+## What should work
+
+- **Fence, and then look.** Fence the first attempt at its date. If it comes too late, read the key's date in the run's view, and send the same writes again if there is one. Run again only if there is none.
+- **Or keep when a life was first dated in a field of its own,** and drop only the late record's own writes. That changes the format, and `Change` must then not join those writes to the next record's.
+
+`lattice/tests/lives.rs` has the expected failure, and a test of each loss above.

@@ -47,7 +47,6 @@ Every assertion, rule's check and long test name of 527333a6 was also looked for
 These were read, and not put under new faults.
 
 **`/health` passes for 1.5 s after a lease lapses.** Calls do not consult it, so it can cost time only. It had no test, and now has one, which also shows that no call starts meanwhile. It weakened a promise, and was later taken back.
-It does weaken the promise P68, whose wording now says so.
 
 **A relay replays a late cache's gap from the ledgers.** The old records can overlap the relay's own, but `catch_up` leaves out all up to the cache's frontier, so nothing counts twice.
 An import, a trim or a lost history in the gap gives the replay up, and the cache starts empty. A live query's watches are sent only after `Subscribed`, so none is dropped during the wait.
@@ -83,7 +82,7 @@ Another model, which wrote none of this, read the last changes up to ea35c38a. I
 
 **4e5728f6 lost an acknowledged write.** A set holds `old`, and has no date. Two slow requests begin: one adds `z`, and one gives a date 100 ms ahead.
 A third begins 200 ms later, gives a date an hour ahead, and is saved first. The short date is saved next, and `Life::give` takes it for the end of an earlier life.
-So the add gets 200 and is dropped, while `old` stays. That happened 3 times of 3, and `z` stayed in a run with no short date.
+So the add gets 200 and is dropped, while `old` stays. [The change was taken back](../bugs/late-first-call-counts-in-the-next-window.md). That happened 3 times of 3, and `z` stayed in a run with no short date.
 The rule takes a key's first date for the start of its life, but a `Life` cannot tell a new key from one that had a value and no date.
 
 | Also read | Verdict |

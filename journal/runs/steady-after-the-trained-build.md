@@ -43,3 +43,19 @@ The hand-written peer took 69 to 81 µs in earlier runs, at 47,000 to 61,000 a s
 
 **What is left.** The cores were 88% busy at 60,000, so a request must come down to about 100 µs. Stores' merging and writing are a ninth of it, and runs on tmpfs with few users hide them.
 Gateways take a quarter, which includes 3 to 4.5 µs for probes of their leases. No rate has been held for 30 minutes with full caches.
+
+## After cheaper reads and stores
+
+These are of ef8b8635, in turns with 6e8331e6 on a machine that did nothing else. Both could not run at the higher rate within the hour that it was lent for, so the costs are not like for like. No run had a wrong answer.
+
+| In this order | Offered | Result | Reads' p99; writes', ms | CPU µs a request | GB | Seconds that the cores waited for their host |
+|---|--:|---|--:|--:|--:|--:|
+| 6e8331e6 | 28,000 | Failed 3 limits | 17.8; 26.5 | 200 | 9.9 | 1 |
+| ef8b8635 | 48,000 | Failed 29 | 104; 148 | 131 | 14.1 | 110 |
+| 6e8331e6 | 28,000 | Failed 4 | 17.8; 28.1 | 206 | 10.0 | 1 |
+| ef8b8635 | 43,600 | Passed | 9.1; 22.2 | 133 | 12.9 | 8 |
+| 6e8331e6 | 28,000 | Failed 3 | 16.5; 26.0 | 198 | 10.0 | 1 |
+| ef8b8635 | 48,000 | Passed | 8.7; 21.3 | 118 | 13.9 | 1 |
+
+So 48,000 a second can be held, and both runs that failed at that rate had a busy host. That does not prove the host to be the cause. No rate above 37,800 has two passes in three tries, and 60,000 was not tried again.
+The hand-written peer took no turn. Against its earlier 69 to 81 µs, 118 is 1.5 to 1.7 times as much.

@@ -32,6 +32,27 @@ fn a_window_has_neither_the_earlier_nor_the_late_counts_of_the_last() {
 }
 
 #[test]
+#[should_panic(expected = "at 199")]
+fn known_issue_a_late_count_joins_the_next_window_if_it_is_the_first_of_its_own() {
+    assert_counts(&[[90, 100, 101, 200], [90, 99, 102, 100]], &[(199, 1)]);
+}
+
+#[test]
+fn a_write_that_outlasts_its_own_date_stays_if_others_kept_the_key_alive() {
+    assert_counts(&[[0, 10, 11, 110], [90, 100, 101, 200], [0, 5, 102, 95]], &[(199, 3), (200, 0)]);
+}
+
+#[test]
+fn a_late_date_that_a_later_one_overrules_drops_no_write() {
+    let (mut value, soon, later) =
+        (Value::empty(Kind::Counter), Op::Expire(Time(100)), Op::Expire(Time(900)));
+    for (op, now, stamp) in [(&ADD, 1, 2), (&later, 200, 201), (&soon, 10, 202), (&ADD, 10, 203)] {
+        value.apply_all([(op, &origin(0, now, stamp))]);
+    }
+    assert_eq!(value.at(Time(300)), Value::Counter(Count(2)));
+}
+
+#[test]
 fn a_renewal_that_began_in_time_keeps_the_key() {
     assert_counts(&[[0, 1, 2, 100], [90, 99, 150, 900]], &[(899, 2), (900, 0)]);
 }
