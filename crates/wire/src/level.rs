@@ -20,7 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub struct Level(pub u8);
 
 /// This release's level. docs/internals/levels.md says when to raise it.
-const RELEASE: u8 = 1;
+const RELEASE: u8 = 2;
 /// The level of the stand-in for the next release, which tests upgrade to.
 #[cfg(feature = "next-level")]
 pub const NEXT: u8 = RELEASE + 1;
