@@ -5,6 +5,7 @@
 
 mod apps;
 mod backup;
+mod blog;
 mod expiring;
 mod recording;
 mod waiting;

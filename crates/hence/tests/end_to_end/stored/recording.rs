@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
 
-use super::{FACTS, Facts, Receipt, archive, expiring, waiting};
+use super::{FACTS, Facts, Receipt, archive, blog, expiring, waiting};
 use crate::harness::{Client, Cluster, eventually, succeeds, uuid_v7};
 use crate::store_files::{flip, lose_victim, store_folders, wait_until_committed, wait_until_trimmed};
 use crate::users;
@@ -253,6 +253,22 @@ fn waiting() {
     }
     recording.cluster.wait_until_backed_up();
     recording.pack("waiting");
+}
+
+/// Dates, indexes, a stream, routes' receipts and waiting sweeps are in the folder, in a backup and in an export.
+#[test]
+#[ignore = "it writes an archive"]
+fn blog() {
+    let mut recording = Recording::start(&format!("--ledgers 2 {LASTING_RECEIPTS}"));
+    recording.write_round(0);
+    recording.keep_receipts(0);
+    recording.wait_until_folded("large of round 0");
+    recording.cluster.run("settings --request-limit-s 30 --history-s 40");
+    recording.cluster.back_up();
+    recording.write_round(1);
+    blog::record(&recording.cluster, &mut recording.facts);
+    recording.cluster.wait_until_backed_up();
+    recording.pack("blog");
 }
 
 /// A ledger is lost and recovered, an id is discarded and then salvaged, and a receipt's life passes.

@@ -1,0 +1,163 @@
+//! Dates, indexes, a stream, routes' receipts and waiting sweeps come whole out of a folder, a backup and an export.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::{Facts, Receipt, assert_opens_whole, unpack};
+use crate::harness::{Client, Cluster, eventually, succeeds};
+
+const APP: &str = include_str!("../../apps/blog/index.ts");
+const HOST: &str = "blog.test";
+const CENTURY_MS: u64 = 3_153_600_000_000;
+/// The ids that a reader of the stream had been given when the archive was made.
+const RECEIVED: [&str; 6] = ["brief", "deleted", "kept", "lasting", "moved", "retired"];
+
+fn deploy(cluster: &Cluster) -> Client {
+    let client = cluster.deploy(&cluster.write_app("blog", APP));
+    cluster.run(&format!("routes blog --add-host {HOST}"));
+    client
+}
+
+fn post(cluster: &Cluster, path: &str, key: &str) -> (u16, Value) {
+    eventually("the route has an outcome", || {
+        let request =
+            Client::http().build().new_agent().post(format!("{}{path}", cluster.status().gateways[0]));
+        let request =
+            request.header("Host", HOST).header("User-Agent", "test").header("Idempotency-Key", key);
+        let (head, mut body) = request.send("body").ok()?.into_parts();
+        let status = head.status.as_u16();
+        (status < 500 && status != 429).then(|| (status, body.read_to_string().unwrap().into()))
+    })
+}
+
+/// The last state of each record that waits in the stream.
+fn drain(cluster: &Cluster) -> BTreeMap<String, Value> {
+    let lines = succeeds(cluster.command("changes blog out --once").args(["--", "cat"]));
+    let changes = lines.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+    changes.map(|change| (change["id"].as_str().unwrap().into(), change["value"].clone())).collect()
+}
+
+/// Leaves the app's jobs paused, with a sweep waiting for each later edit and for two dates.
+pub fn record(cluster: &Cluster, facts: &mut Facts) {
+    let mut client = deploy(cluster);
+    for (at, id) in RECEIVED.into_iter().enumerate() {
+        client.call("edit", json!({"id": id, "post": {"tag": "old", "at": at}})).ok();
+    }
+    let mut received = BTreeMap::new();
+    eventually("the reader has every post", || {
+        received.extend(drain(cluster));
+        (received.len() == RECEIVED.len()).then_some(())
+    });
+    cluster.run("jobs blog --pause");
+    for edit in [
+        json!({"id": "moved", "post": {"tag": "new", "at": 9}}),
+        json!({"id": "deleted"}),
+        json!({"id": "brief", "post": {"tag": "new", "at": 1}, "life": 10_000}),
+        json!({"id": "lasting", "post": {"tag": "new", "at": 2}, "life": CENTURY_MS}),
+    ] {
+        client.call("edit", edit).ok();
+    }
+    client.call("retire", json!("retired")).ok();
+    for (user, at) in [("ada", 1), ("bob", 2), ("ada", 3)] {
+        client.call("like", json!({"user": user, "at": at})).ok();
+    }
+    let requests = [
+        ("/pay/ada", "3f1c1f0e-5d0b-4c57-9a55-0d6f2b7c8e01"),
+        ("/pay/ada?again", "a key that can be guessed"),
+        ("/draw/ada", "3f1c1f0e-5d0b-4c57-9a55-0d6f2b7c8e02"),
+        ("/draw/ada?again", "another"),
+    ];
+    let receipts = requests.map(|(path, key)| {
+        let (status, body) = post(cluster, path, key);
+        assert_eq!(status, 200, "{body}");
+        Receipt { function: path.into(), key: key.into(), arguments: Value::Null, status, body }
+    });
+    facts.other_receipts.insert("blog".into(), receipts.into());
+    facts.other_app_keys.insert("blog".into(), client.key);
+    cluster.run("export blog blog-export");
+}
+
+/// A retry gets its first outcome, or 410 if `may_be_unknown`.
+#[track_caller]
+fn retry(cluster: &Cluster, facts: &Facts, may_be_unknown: bool) {
+    for Receipt { function: path, key, body, .. } in &facts.other_receipts["blog"] {
+        let (status, found) = post(cluster, path, key);
+        assert!(found == *body || may_be_unknown && status == 410, "the retry of {key}: {status} {found}");
+    }
+}
+
+#[track_caller]
+fn assert_state(client: &mut Client) {
+    client.call("edit", json!({"id": "retired", "post": {"tag": "new", "at": 0}})).ok();
+    let state = json!({
+        "old": ["kept"], "new": ["lasting", "moved"], "likers": ["bob", "ada"],
+        "best": ["retired", "retired"], "paid": 202,
+    });
+    assert_eq!(client.call("state", json!({})).ok(), state);
+}
+
+#[track_caller]
+fn assert_sweeps_reach_the_stream(cluster: &Cluster) {
+    cluster.run("jobs blog --resume");
+    let changes = json!({
+        "brief": null, "deleted": null, "retired": null,
+        "lasting": {"tag": "new", "at": 2}, "moved": {"tag": "new", "at": 9},
+    });
+    let mut received = BTreeMap::new();
+    eventually("the stream has every change", || {
+        received.extend(drain(cluster));
+        (json!(received) == changes).then_some(())
+    });
+    eventually("no sweep is due, and none has failed", || {
+        let jobs: Value = serde_json::from_str(&cluster.run_until_it_succeeds("jobs blog --json")).ok()?;
+        (json!([jobs["due"], jobs["failed"]]) == json!([0, 0])).then_some(())
+    });
+}
+
+#[test]
+fn a_cluster_of_424dc34a_opens_whole_before_and_after_it_is_finalised() {
+    let (cluster, facts, _) = assert_opens_whole("424dc34a-blog");
+    let mut client = facts.client_of("blog", &cluster);
+    retry(&cluster, &facts, false);
+    assert_state(&mut client);
+
+    cluster.run_until_it_succeeds("upgrade finalise");
+    facts.assert_all(&cluster);
+    retry(&cluster, &facts, false);
+    assert_state(&mut client);
+    assert_sweeps_reach_the_stream(&cluster);
+    cluster.deploy(&cluster.write_app("blog", APP));
+    retry(&cluster, &facts, false);
+    assert_state(&mut client);
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn a_backup_of_424dc34a_is_restored_whole() {
+    let ((old, mut facts), new) = (unpack("424dc34a-blog"), Cluster::unstarted());
+    succeeds(&mut new.restore_command(&old, "--storage 3"));
+    facts.tokens.clear();
+    facts.assert_values(&mut Client::new(new.status().gateways, "contract", facts.app_key.clone()));
+    retry(&new, &facts, true);
+    assert_state(&mut facts.client_of("blog", &new));
+    assert_sweeps_reach_the_stream(&new);
+    new.wait_until_whole();
+}
+
+#[test]
+fn an_export_of_424dc34a_is_imported_whole() {
+    let ((old, facts), new) = (unpack("424dc34a-blog"), Cluster::unstarted());
+    new.up("--storage 3");
+    let mut client = deploy(&new);
+    let files = fs::read_dir(old.scratch.path().join("blog-export")).unwrap().map(|it| it.unwrap().path());
+    new.run("scale blog --max 0");
+    succeeds(
+        new.command("import blog").args(files.filter(|it| it.extension().is_some_and(|it| it == "jsonl"))),
+    );
+    new.run("scale blog --max 1");
+    new.run("indexes blog --build");
+    retry(&new, &facts, true);
+    assert_state(&mut client);
+}
