@@ -24,3 +24,8 @@ Files that an earlier release kept do not say why, and so stay whole. See `known
 Sifting took about 230 lines, and still left blocks that could not be read, folders with no manifest, and earlier releases' files. The assumption that failed was that a kept file must outlast the operator's acceptance of its loss.
 Now a store removes a `kept` folder once `--purge-after-s` has passed since the deletion, and a ledger empties every `.damaged` file, earlier releases' too. A store waits while any of its ids is still lost, since files are kept before a deletion is certain, and a kept folder may be the last copy of ids that nobody has given up.
 The cost is that an operator has a day (six hours, for a ledger) to copy such files. Three tests that wanted them kept for good now want them gone, and the ledger's also reads its writes back. A job's arguments are live data, and the large key is unchanged.
+
+## Can the time limit erase the last copy of a write?
+
+Only of one that an operator has given up. A ledger's damaged file keeps its name, and is read again, until its replica is whole (`tend_damage`). That takes a copy from another member, or `hence ledger recover`, or the setting `--recover-after-s`, which gives that order in advance. Only then does the time begin.
+A store's time begins with `hence storage delete`, and stands still while any of its ids is lost. This is by reading the code.

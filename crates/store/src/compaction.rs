@@ -21,8 +21,8 @@
 //! A step cannot end within an id. One that has proved too large for the free space is **passed over** until there is more
 //! room or a sweep begins. Its merge stays under way, and all other places are merged and swept.
 //!
-//! A run is never merged while the history needs the rows from before it. Old snapshots can therefore
-//! be read from the current runs, and keep no replaced table on the disk.
+//! A run is never merged while the history needs the rows from before it, and an expired key is never dropped while a snapshot
+//! there can tell. Old snapshots can therefore be read from the current runs, and keep no replaced table on the disk.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,7 +32,7 @@ use std::time::Duration;
 use hence_causal::Time;
 use hence_disk::budget::Pacer;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Place, Span};
+use hence_lattice::{MAX_LATENESS, Place, Span};
 use hence_wire::Space;
 use hence_wire::map::NodeId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -75,6 +75,8 @@ const MAX_RELOCATED: f64 = 0.125;
 pub struct Limits {
     /// No run of a later fold may be merged.
     fold: u64,
+    /// The oldest snapshot that the history answers for.
+    oldest: Time,
     /// Deleted data must have left the disk within this time.
     purge_after: Duration,
     /// The part of some bytes that may be dead before they are rewritten.
@@ -93,7 +95,12 @@ impl Limits {
         let garbage = ((1.5 * room / MIN_GARBAGE).round() * MIN_GARBAGE).clamp(MIN_GARBAGE, MAX_GARBAGE);
         // Multiples of the golden ratio keep nodes with consecutive ids far apart.
         let phase = (f64::from(node) * (5f64.sqrt() - 1.0) / 2.0).fract();
-        Limits { fold, purge_after, garbage, phase }
+        Limits { fold, oldest: Time::MAX, purge_after, garbage, phase }
+    }
+
+    /// The same for a store that answers for the snapshots from `oldest` on, and not just for those from its checkpoint on.
+    pub fn reading_from(self, oldest: Time) -> Limits {
+        Limits { oldest, ..self }
     }
 
     /// How long the background budget may delay the next step.
@@ -293,6 +300,15 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     fn step(&mut self, collector: &mut Collector) -> Result<bool> {
+        // Any merge may drop an expired key and leave its bytes for a sweep, so that is made due first.
+        let purge = &self.version.purge;
+        if purge.oldest_change.is_none() && purge.sweep.is_none() && self.has_expired_keys() {
+            let now = self.version.checkpoint.as_ref().map(|checkpoint| checkpoint.base);
+            return self
+                .engine
+                .commit(|version| version.purge.oldest_change = version.purge.oldest_change.or(now))
+                .map(|()| true);
+        }
         let wasteful = self.wasteful_blob_files();
         if !wasteful.is_empty() {
             collector.pace = None;
@@ -642,11 +658,11 @@ impl Planner<'_> {
     /// Begins to merge a span of some runs, the newest first.
     fn merger(&self, inputs: &[&Arc<Run>], span: Span, is_bottom: bool) -> Result<Merger> {
         let mut merger = Merger::new(inputs.iter().map(|run| run.within(&span.into())).collect(), is_bottom)?;
-        if let Some(checkpoint) = self.version.checkpoint.as_ref().filter(|_| is_bottom) {
+        if is_bottom {
             let others = self.version.runs.iter().rev().filter(|run| inputs.iter().all(|it| it.id != run.id));
             let others = Vec::from_iter(others.map(|run| run.within(&span.into())));
             let newer = Reader::new(Rows::uncommitted(&others, &self.version.imports), Mode::Waiting).into();
-            merger.expired = Expired::Purged { checkpoint: checkpoint.base, newer };
+            merger.expired = Expired::Purged { oldest: self.oldest_snapshot(), newer };
         }
         Ok(merger)
     }
@@ -715,20 +731,21 @@ impl Planner<'_> {
         Ok(true)
     }
 
+    /// The snapshot by which expired keys are purged. It is well before the checkpoint even if the history is short, as a
+    /// request that is no older than that may read a later snapshot.
+    fn oldest_snapshot(&self) -> Time {
+        let saved = self.version.checkpoint.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.base);
+        self.limits.oldest.min(saved - MAX_LATENESS)
+    }
+
     /// Whether any table of the old runs may have a key that is due to be purged.
     fn has_expired_keys(&self) -> bool {
-        let now = self.version.checkpoint.as_ref().map_or(Time::ZERO, |checkpoint| checkpoint.base);
+        let lapsed = self.oldest_snapshot() - MAX_LATENESS;
         let tables = self.old_runs().iter().flat_map(|run| &run.slices).map(|slice| &slice.table);
-        tables.flat_map(|table| table.footer.dated.values()).any(|&date| date < now - Expired::PURGED_AFTER)
+        tables.flat_map(|table| table.footer.dated.values()).any(|&date| date < lapsed)
     }
 
     fn begin_sweep(&self, now: Time) -> Result<bool> {
-        if self.version.purge.oldest_change.is_none() && self.has_expired_keys() {
-            return self
-                .engine
-                .commit(|version| _ = version.purge.oldest_change.get_or_insert(now))
-                .map(|()| true);
-        }
         let start = self.version.purge.oldest_change.map(|time| self.limits.next_sweep(time));
         let Some(start) = start.filter(|&start| start <= now) else { return Ok(false) };
         tracing::info!("the store begins a sweep of its rows, to remove deleted data");

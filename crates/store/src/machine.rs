@@ -340,7 +340,8 @@ impl Store {
         let fold = replica.history().and_then(History::oldest_fold).unwrap_or_else(|| engine.version().folds);
         // A change cannot be purged while the history needs the rows from before it.
         let purge_after = settings.purge_after.saturating_sub(settings.history);
-        let limits = Limits::new(fold, purge_after, space, self.uplink.node());
+        let oldest = replica.history().map_or(Time::MAX, History::oldest_snapshot);
+        let limits = Limits::new(fold, purge_after, space, self.uplink.node()).reading_from(oldest);
         self.compactor.poll(engine, limits, &mut self.workers);
         self.remove_set_aside();
         self.remove_kept(purge_after, now);

@@ -1,8 +1,8 @@
 //! Reads all the rows of some families from the stores, at one snapshot.
 //!
 //! One replica of every range is asked at the start, and holds on to that snapshot's files, so a scan may take far longer
-//! than the history lasts. All the other stores hold it too, until they restart. If a store fails, they go on from the very
-//! row that it had come to. That works because fully merged rows are the same on every replica.
+//! than the history lasts. All the other stores hold it too, until they restart. If a store fails, they go on after the last
+//! row that it gave. That works because a key's fully merged rows are the same on every replica.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use super::errand::{Errand, Failure};
 use crate::engine::pack::text;
-use crate::engine::{Cell, FORMAT, Result, RowKey, Sink};
+use crate::engine::{Cell, FORMAT, Result, RowKey, RowKeyBuf, Sink};
 use crate::export::read_page;
 use crate::jsonl::Lines;
 use crate::layout;
@@ -58,10 +58,8 @@ pub enum ScanFailure {
 struct Stream {
     number: usize,
     spans: Spans,
-    /// The place of the last row that was handed out, and how many have been there.
-    handed: (Place, usize),
-    /// The same for the rows that the current survey has sent.
-    received: (Place, usize),
+    /// The last row that was handed out.
+    handed: Option<RowKeyBuf>,
 }
 
 /// The next rows of one stream.
@@ -108,7 +106,7 @@ impl Scan {
 
     /// Shares the rest of a stream among stores. The part that begins where it has come to goes on as that stream.
     fn assign(&mut self, stream: Stream, io: &mut dyn Io) -> Result<(), ScanFailure> {
-        let rest = stream.spans.intersection(&Span { first: stream.handed.0, ..Span::ALL }.into());
+        let rest = stream.spans.intersection(&Span { first: stream.place(), ..Span::ALL }.into());
         let mut shares = BTreeMap::<NodeId, Vec<Span>>::new();
         for range in self.map.ranges.iter().filter(|range| rest.overlaps(range.span)) {
             let usable = range.replicas.iter().filter(|node| !self.failed.contains_key(node));
@@ -124,7 +122,7 @@ impl Scan {
             for spans in share.chunks(MAX_RANGES_A_SURVEY) {
                 let mut part = Stream::new(self.streams, spans.iter().copied().collect());
                 if rest.iter().next().is_some_and(|it| it.first == spans[0].first) {
-                    part = Stream { number: stream.number, handed: stream.handed, ..part };
+                    part = Stream { number: stream.number, handed: stream.handed.clone(), ..part };
                 } else {
                     self.streams += 1;
                 }
@@ -139,7 +137,7 @@ impl Scan {
     /// Has every store keep the snapshot from the place that the last of the streams has come to.
     fn hold(&mut self, io: &mut dyn Io) {
         self.next_hold = io.now() + HOLD_EVERY;
-        let place = |stream: &Stream| Some(stream.spans.iter().next()?.first.max(stream.handed.0));
+        let place = |stream: &Stream| Some(stream.spans.iter().next()?.first.max(stream.place()));
         let Some(from) = self.surveys.iter().filter_map(|(_, _, stream)| place(stream)).min() else { return };
         for (_, store) in self.map.with_role(Role::Store).filter(|(node, _)| !self.failed.contains_key(node))
         {
@@ -159,17 +157,23 @@ impl Scan {
 
 impl Stream {
     fn new(number: usize, spans: Spans) -> Stream {
-        Stream { number, spans, handed: (Place(0), 0), received: (Place(0), 0) }
+        Stream { number, spans, handed: None }
+    }
+
+    /// The place that it has come to.
+    fn place(&self) -> Place {
+        self.handed.as_ref().map_or(Place(0), |row| row.get().place)
     }
 
     fn next_page(&mut self, frame: Bytes) -> Result<Page> {
         let mut repeated = 0;
         read_page(frame.clone(), &mut |row, _| {
-            self.received = (row.place, 1 + if row.place == self.received.0 { self.received.1 } else { 0 });
-            repeated += usize::from(self.received <= self.handed && rules::holds(833));
+            match self.handed.as_ref().is_some_and(|last| row <= last.get()) {
+                true => repeated += usize::from(rules::holds(833)),
+                false => self.handed.get_or_insert_default().set(row),
+            }
             Ok(())
         })?;
-        self.handed = self.handed.max(self.received);
         Ok(Page { stream: self.number, frame, repeated })
     }
 }
@@ -260,5 +264,33 @@ impl Page {
             add_to_digest(digest, row, cell);
             Ok(())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_lattice::Family;
+
+    use super::*;
+    use crate::engine::BlockEncoder;
+    use crate::engine::pack::{begin_frame, end_frame};
+
+    /// The families of the rows that a stream hands out of a page with a head in each of these, all of one id.
+    fn handed_out(stream: &mut Stream, families: &[u64]) -> Vec<u64> {
+        let (mut frame, mut encoder) = (Vec::new(), BlockEncoder::default());
+        let start = begin_frame(&mut frame);
+        for &family in families {
+            encoder.push(&mut frame, RowKey::head(Place::of("id"), Family(family), "id"), Cell::Tombstone);
+        }
+        end_frame(&mut frame, start, 0);
+        let heads = stream.next_page(frame.into()).unwrap().heads().unwrap();
+        heads.into_iter().map(|key| key.family.0).collect()
+    }
+
+    #[test]
+    fn a_replica_that_has_purged_a_key_goes_on_after_the_same_row() {
+        let mut stream = Stream::new(0, Span::ALL.into());
+        assert_eq!(handed_out(&mut stream, &[8, 16]), [8, 16]);
+        assert_eq!(handed_out(&mut stream, &[16, 24, 32]), [24, 32]);
     }
 }

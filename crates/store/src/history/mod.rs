@@ -276,6 +276,10 @@ impl History {
         }
     }
 
+    pub fn oldest_snapshot(&self) -> Time {
+        self.oldest().base
+    }
+
     /// The oldest fold whose rows it needs, if it needs any.
     pub fn oldest_fold(&self) -> Option<u64> {
         self.older.iter().map(|(generation, _)| generation).chain([&self.newest]).find_map(|it| it.rows.fold)

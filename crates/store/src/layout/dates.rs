@@ -3,7 +3,7 @@
 //! Invariant: **a key's newest head has its life.** So a dated key has a head even if it holds nothing.
 
 use hence_causal::{Time, rules};
-use hence_lattice::{Effect, Life, MAX_LATENESS};
+use hence_lattice::{Effect, Life};
 
 use super::Delta;
 use crate::engine::{Cell, Reader, Result, RowKey, Sink};
@@ -19,15 +19,12 @@ pub enum Expired {
     At(Time),
     /// Those that have [lapsed](Life::has_lapsed) at the rows' snapshot.
     LapsedAt(Time),
-    /// Those that have long lapsed at a store's checkpoint, unless they have heads in the `newer` runs, which lie
-    /// between the merged ones and that checkpoint. Such a head may be a renewal.
-    Purged { checkpoint: Time, newer: Box<Reader> },
+    /// Those that have lapsed at every snapshot that a store answers for, which are from the `oldest` on. It keeps any that has
+    /// a head in the `newer` runs, which lie between the merged ones and the store's checkpoint. Such a head may be a renewal.
+    Purged { oldest: Time, newer: Box<Reader> },
 }
 
 impl Expired {
-    /// Stores keep a key for this long after its date, so that slow requests find the same on every replica.
-    pub const PURGED_AFTER: std::time::Duration = MAX_LATENESS.saturating_mul(2);
-
     /// The life to give a key with this head, or `None` if the key is to be left out.
     pub fn life_of(&self, head: RowKey) -> Result<Option<Life>> {
         let life = head.life()?;
@@ -35,12 +32,11 @@ impl Expired {
             Expired::Kept => return Ok(Some(life)),
             Expired::At(snapshot) if life.is_over(snapshot) => return Ok(None),
             Expired::At(snapshot) | Expired::LapsedAt(snapshot) => snapshot,
-            Expired::Purged { checkpoint, ref newer } => {
-                let snapshot = checkpoint - (Expired::PURGED_AFTER - MAX_LATENESS);
-                if life.settled(snapshot) == life || newer.find(head)?.is_some() && rules::holds(923) {
+            Expired::Purged { oldest, ref newer } => {
+                if life.settled(oldest) == life || newer.find(head)?.is_some() && rules::holds(923) {
                     return Ok(Some(life));
                 }
-                snapshot
+                oldest
             }
         };
         Ok((!life.has_lapsed(snapshot)).then(|| life.settled(snapshot)))

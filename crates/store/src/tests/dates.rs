@@ -35,6 +35,10 @@ fn copied(engine: &Engine) -> Vec<u128> {
     rows
 }
 
+fn limits_of(history: &History) -> Limits {
+    Limits::new(history.oldest_fold().unwrap(), 20 * SECOND, None, 0).reading_from(history.oldest_snapshot())
+}
+
 /// Returns whether the store had purged anything that one which never merges still has.
 fn reads_match_the_model(seed: u64, vary: impl Fn(Model) -> Model) -> bool {
     let mut random = Random::new(seed);
@@ -54,8 +58,7 @@ fn reads_match_the_model(seed: u64, vary: impl Fn(Model) -> Model) -> bool {
             history.succeed(engine.version().rows(), time, all.clone(), Moment(time.0));
         }
         while history.expire(kept, Moment(time.0)).is_some() {}
-        let limits = Limits::new(history.oldest_fold().unwrap(), 20 * SECOND, None, 0);
-        compaction::step(&engine, limits, &mut collector).unwrap();
+        compaction::step(&engine, limits_of(&history), &mut collector).unwrap();
         history.rebase(&engine.version());
 
         let (want, snapshot) = (model.want(), time - kept.mul_f64(random.pick(&[0.0, 0.1, 0.9])));
@@ -111,6 +114,42 @@ fn an_idle_store_purges_a_key_a_minute_after_its_date() {
     idle(&engine, 20);
     assert_eq!(hashes(&engine).len(), 1);
     assert!(engine.version().file_bytes < 5000);
+}
+
+#[test]
+fn a_key_is_not_purged_while_the_history_has_a_snapshot_from_before_its_date() {
+    let (engine, all) = (open(&MemoryDisk::default()), Spans::from(Span::ALL));
+    let date = ("brief".into(), Op::Expire(Time::ZERO + 5 * SECOND));
+    write(&engine, Kind::Register, [date, put("brief", "offer", 5000), put("lasting", "text", 0)]);
+    let (early, mut collector) = (Time::ZERO + SECOND, Collector::default());
+    let mut history = History::new(engine.version().rows(), early, all.clone());
+    for (kept, seconds, rows) in [(300 * SECOND, 1..20, 2), (SECOND, 20..30, 1)] {
+        for time in seconds.map(|tens| Time::ZERO + tens * 10 * SECOND) {
+            fold_with_horizon(&engine, &[], time, Time::ZERO);
+            history.succeed(engine.version().rows(), time, all.clone(), Moment(time.0));
+            while history.expire(kept, Moment(time.0)).is_some() {}
+            while compaction::step(&engine, limits_of(&history), &mut collector).unwrap() {}
+            history.rebase(&engine.version());
+        }
+        assert_eq!((history.covering(early).is_some(), hashes(&engine).len()), (rows == 2, rows));
+    }
+}
+
+#[test]
+fn an_idle_store_erases_an_expired_value_that_shares_a_file_with_lasting_ones() {
+    let disk = MemoryDisk::default();
+    let engine = open(&disk);
+    let date = ("brief".into(), Op::Expire(Time::ZERO + 100 * SECOND));
+    write(&engine, Kind::Register, [date, put("brief", "secret", 2500), put("lasting", "text", 3300)]);
+    let mut collector = Collector::default();
+    for time in (2..200).map(|seconds| Time::ZERO + seconds * SECOND) {
+        fold_with_horizon(&engine, &[], time, Time::ZERO);
+        while compaction::step(&engine, Limits::new(u64::MAX, 10 * SECOND, None, 0), &mut collector).unwrap()
+        {
+        }
+    }
+    assert_eq!(hashes(&engine).len(), 1);
+    assert!(disk.holds(b"text") && !disk.holds(b"secret"));
 }
 
 #[test]
