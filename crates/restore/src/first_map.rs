@@ -4,7 +4,8 @@ use hence_backup::Plan;
 use hence_causal::{Time, rules};
 use hence_store::rebuild::Rebuild;
 use hence_wire::import::{Import, Phase};
-use hence_wire::map::{Epoch, Map};
+use hence_wire::index;
+use hence_wire::map::{App, Epoch, Map};
 use hence_wire::restore::Restoring;
 
 /// Adds what the backup says to `empty`, the map of a new cluster. That has its own nodes and settings, and its own
@@ -13,13 +14,8 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     assert_eq!(restoring.cut, plan.cut, "the ledgers begin where the rows end");
     let mut settings = plan.map.settings.clone();
     settings.change_to(empty.settings.clone());
-    // Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
     let mut apps = plan.map.apps.clone();
-    apps.values_mut().for_each(|app| app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686));
-    // No request of earlier code can reach the new ledgers.
-    apps.values_mut().for_each(|app| app.retired.guard_change = None);
-    // The map's versions begin again, and a later retirement must not pass for one of these.
-    apps.values_mut().flat_map(|app| app.retired.mutations.values_mut()).for_each(|it| it.version = 0);
+    apps.values_mut().for_each(restore_app);
     // A deletion is unfinished unless the cut has its last record, and the map may be a little ahead of the cut.
     let mut deletions = plan.map.deletions.clone();
     if rules::holds(881) {
@@ -42,6 +38,23 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     }
 }
 
+/// The map of a cut may be a little ahead of its rows. So **a restored app forgets every claim that work on its rows is
+/// finished.** Each such piece of work can be done again.
+fn restore_app(app: &mut App) {
+    // Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
+    app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686);
+    // No request of earlier code can reach the new ledgers.
+    app.retired.guard_change = None;
+    // The map's versions begin again, and a later retirement must not pass for one of these.
+    app.retired.mutations.values_mut().for_each(|it| it.version = 0);
+    app.has_old_expiries = true;
+    for phase in app.index_phases.values_mut() {
+        if let index::Phase::Closed(mark) = *phase {
+            *phase = index::Phase::Closing(mark);
+        }
+    }
+}
+
 /// The map of a cut may be a little ahead of it or behind it, and no store has staged anything. So an import
 /// is done just if the rows have it, and its name then keeps it from being run again. Any other may be.
 fn concluded(mut import: Import, rows: &Rebuild, cut: Time) -> Import {
@@ -56,4 +69,20 @@ fn concluded(mut import: Import, rows: &Rebuild, cut: Time) -> Import {
         import.earlier.iter_mut().for_each(|earlier| earlier.phase = phase(earlier.id, earlier.phase));
     }
     import
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::map::{CodeId, Deploy, Manifest, Scale};
+
+    use super::*;
+
+    #[test]
+    fn a_restored_app_forgets_that_its_indexes_are_closed_and_its_expiries_converted() {
+        let deploy = Deploy { code: CodeId(1), code_bytes: 0, manifest: Manifest::default() };
+        let mut app = App::new(deploy, Scale { min: 0, max: 1, idle: Default::default() });
+        app.index_phases.insert("byTag".into(), index::Phase::Closed(3));
+        restore_app(&mut app);
+        assert_eq!((app.index_phases["byTag"], app.has_old_expiries), (index::Phase::Closing(3), true));
+    }
 }

@@ -22,7 +22,10 @@ impl Cluster {
         new.world.run_for(self.world.now());
         let empty = Map { secret: self.map().secret.map(|byte| byte + 1), ..new.map() };
         let restoring = Restoring { backup: 0, cut: backup.cut, stores: 0 };
-        new.registry = hence_registry::Memory::new(hence_restore::first_map(empty, backup, rows, restoring));
+        let mut map = hence_restore::first_map(empty, backup, rows, restoring);
+        // No earlier release has run here, and nothing simulates the thread that would find that out.
+        map.apps.values_mut().for_each(|app| app.has_old_expiries = false);
+        new.registry = hence_registry::Memory::new(map);
         for code in backup.code() {
             let (id, bundle) = code.expect("the backup is sound");
             new.registry.put_code(id, &bundle).expect("the registry is up");
