@@ -1,11 +1,11 @@
 // Deleting an account. It is closed at once, and a chain of jobs then erases what it has left, however much that is.
-import { mutation, type Mutation } from "hence";
+import { AppError, mutation, type Mutation, type MutationContext, type QueryContext } from "hence";
 import * as state from "./state";
 
 const A_JOB = 500;
 
 /**
- * All that a user does takes turns on `$user`, so nothing can be added behind the jobs' backs. It answers `pending` if the
+ * All that a signed-in user does takes turns on `$user`, so none of it comes after this. It answers `pending` if the
  * account may have posts or follows that only `migration.ts` can find.
  */
 export const myDeleteAccount = mutation({ access: "user", guard: "$user", barrier: true }, async (ctx) => {
@@ -33,6 +33,27 @@ export const erase: Mutation<{ user: string }, null> = mutation({ access: "inter
     state.subscribers.remove(ctx, author, user);
     state.followedByAccount.remove(ctx, user, author);
   }
-  if (isLast) for (const family of state.BY_USER) family.clear(ctx, user);
+  // The two lists are only emptied. A write that is under way may yet add to them, and then has this run again.
+  if (isLast) for (const family of state.BY_USER) family.retire(ctx, user);
   else ctx.schedule(erase, { user });
 });
+
+/** It takes turns with `erase`. So a deletion finds what this adds or has seen, or this finds the account deleted. */
+export const addToAccount = mutation(
+  { access: "internal", guard: "user" },
+  async (ctx, { user, post, followed }: { user: string; post?: string; followed?: string }) => {
+    if (post !== undefined) state.postsOfAccount.add(ctx, user, post);
+    if (followed !== undefined) state.followedByAccount.add(ctx, user, followed);
+    if (await state.deletedAccounts.get(ctx, user)) ctx.schedule(erase, { user });
+  },
+);
+
+/** For a request that adds to an account's lists. With the app's key it holds no guard, so it may race with the deletion. */
+export async function writeAs(ctx: MutationContext, account: string) {
+  await mustBeOpen(ctx, account);
+  ctx.schedule(addToAccount, { user: account });
+}
+
+export async function mustBeOpen(ctx: QueryContext, user: string) {
+  if (await state.deletedAccounts.get(ctx, user)) throw new AppError({ message: "This account has been deleted", deleted: true });
+}

@@ -5,7 +5,7 @@
 //   hence each murmurline subscribers listFollows
 //   hence each murmurline passwords markListed    (once `hence jobs` shows none left)
 import { mutation, type Mutation } from "hence";
-import { erase } from "./deletion";
+import { addToAccount } from "./deletion";
 import * as state from "./state";
 
 const A_JOB = 500;
@@ -22,13 +22,3 @@ export const listFollows: Mutation<{ id: string; after?: string }, null> = mutat
 });
 
 export const markListed = mutation({ access: "internal" }, (ctx, { id }: { id: string }) => state.listedAccounts.put(ctx, `@${id}`, true));
-
-/** It takes turns with `erase`. So a deletion finds what this adds, or this finds the account deleted. */
-export const addToAccount = mutation(
-  { access: "internal", guard: "user" },
-  async (ctx, { user, post, followed }: { user: string; post?: string; followed?: string }) => {
-    if (post !== undefined) state.postsOfAccount.add(ctx, user, post);
-    if (followed !== undefined) state.followedByAccount.add(ctx, user, followed);
-    if (await state.deletedAccounts.get(ctx, user)) ctx.schedule(erase, { user });
-  },
-);

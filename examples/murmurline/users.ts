@@ -1,15 +1,16 @@
 // What a signed-in user may call: the same functions, with `user` taken from the JWT whatever the arguments say.
-import { AppError, type Mutation, mutation, query, type QueryContext } from "hence";
+import { type Mutation, mutation, query, type QueryContext } from "hence";
+import { mustBeOpen } from "./deletion";
 import { follow, hide, post, react, reply, timeline } from "./index";
 import type { Item } from "./items";
 import { dismiss, notifications } from "./notifications";
-import { CANDIDATES, deletedAccounts } from "./state";
+import { CANDIDATES } from "./state";
 import { PAGE } from "./timeline";
 
 /** A JWT may outlast its account. */
 async function signedIn(ctx: QueryContext) {
   const user = ctx.user!.id;
-  if (await deletedAccounts.get(ctx, user)) throw new AppError({ message: "This account has been deleted", deleted: true });
+  await mustBeOpen(ctx, user);
   return user;
 }
 

@@ -41,6 +41,8 @@ declare module "hence" {
      * and after this request's earlier ones (but for those of a callee that threw), whatever the clocks say.
      */
     orderedId(): string;
+    /** The request sees every write that was saved over this many milliseconds before `now()`. That is a few tens, or more during a fault. */
+    lag(): number;
     /**
      * Has an exported mutation run later, as a request of its own, and gives that job's id. The job is saved with this
      * request's writes or not at all. It sees all that this request saw and wrote, has its `user`, and its own writes apply

@@ -177,6 +177,32 @@ fn pages_go_back_through_delivered_and_pulled_posts_with_no_gap() {
 }
 
 #[test]
+fn pages_end_where_an_inbox_has_dropped_posts_though_an_outbox_goes_on() {
+    let mut app = Murmurline::new();
+    app.follow("reader", &["near"]);
+    let family = Family::new("app", "pulledAuthors", Kind::Set);
+    app.0
+        .host
+        .write(0, Write { family, op: Op::Insert("famous".into()), ids: ["reader".into()].into() })
+        .unwrap();
+    let all = Vec::from_iter((0..400).map(|n| app.post(["famous", "near", "near", "near"][n % 4], "")));
+    let mut listed = Vec::<Value>::new();
+    loop {
+        let arguments =
+            listed.last().map_or(json!({ "user": "reader" }), |id| json!({ "user": "reader", "below": id }));
+        let items = app.call("timeline", arguments)["items"].take();
+        listed.extend(items.as_array().unwrap().iter().map(|item| item["id"].clone()));
+        if items[19].is_null() {
+            break;
+        }
+    }
+    assert!(
+        listed.len() >= 200 && listed.iter().eq(all.iter().rev().take(listed.len())),
+        "a post is skipped"
+    );
+}
+
+#[test]
 fn timelines_are_the_same_with_no_fan_out() {
     let [pushed, pulled] = [Murmurline::new(), Murmurline::pulling()].map(|mut app| {
         let authors = Vec::from_iter((0..40).map(|number| format!("author{number}")));

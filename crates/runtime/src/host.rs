@@ -165,8 +165,8 @@ pub trait Host {
     }
 
     /// The time of the snapshot that the request reads.
-    fn snapshot(&self, _call: CallId) -> hence_causal::Time {
-        hence_causal::Time::ZERO
+    fn snapshot(&self, call: CallId) -> hence_causal::Time {
+        hence_causal::Time::from_millis(self.now(call))
     }
 
     /// The request's time, in Unix milliseconds.

@@ -1,5 +1,7 @@
 //! What the example app needs a whole cluster to show. Its other tests are in the bundler's `murmurline.rs`.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, eventually, together};
@@ -153,6 +155,85 @@ fn a_deletion_erases_posts_that_were_imported_with_their_list_and_else_says_that
     assert_eq!(delete_account(&key, "@ada"), Value::Null);
     crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
     assert_eq!(cluster.run("state murmurline posts old"), "null", "it is still stored");
+}
+
+#[test]
+fn a_deleted_account_is_shown_nothing_and_nothing_more_is_kept_for_it() {
+    // As a post that had not seen the deletion would find it, this subscription is in no list of the account's.
+    let (cluster, mut key) = imported([("subscribers", "news".into(), json!(["@eve"]))]);
+    let post = key.call("post", json!({ "user": "@ada", "text": "not for Eve" })).ok()["id"].take();
+    key.call("hide", json!({ "user": "@ada", "post": post, "from": "@eve" })).ok();
+    delete_account(&key, "@eve");
+    crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
+
+    assert_eq!(key.call("thread", json!({ "user": "@eve", "post": post })).ok()["post"], Value::Null);
+    assert_eq!(key.call("cards", json!({ "user": "@eve", "ids": [post] })).ok(), json!([]));
+    for function in ["reply", "react", "post", "follow"] {
+        let arguments =
+            json!({ "user": "@eve", "post": post, "parent": post, "text": "", "targets": ["@ada"] });
+        key.call(function, arguments).thrown();
+    }
+    key.call("post", json!({ "user": "news", "text": "" })).ok();
+    let thread =
+        json!({ "id": "old", "author": "@eve", "text": "Eve's own words", "reactions": 0, "replies": [] });
+    key.call("addOldThreads", json!({ "threads": [thread] })).ok();
+    eventually("her old post is erased", || {
+        (cluster.run("state murmurline posts old") == "null").then_some(())
+    });
+    let kept = crate::online_export::export(&cluster, "murmurline", "out");
+    let mut kept = kept
+        .iter()
+        .filter(|(name, _)| name.contains("inbox") && name.contains("@eve") || name.contains("archived"));
+    assert!(kept.all(|(_, value)| value.as_array().is_none_or(Vec::is_empty)));
+}
+
+#[test]
+fn a_deletion_lists_no_post_of_an_unfollowed_account_or_of_one_of_many_blockers() {
+    let blockers = Value::from_iter((0..100).map(|number| format!("@other{number}")));
+    let (cluster, mut key) = imported([("blockingAuthors", "@fay".into(), blockers)]);
+    let mut call = |function, arguments| _ = key.call(function, arguments).ok();
+    ["@eve", "@fay"]
+        .into_iter()
+        .for_each(|user| call("follow", json!({ "user": user, "targets": ["@bob"] })));
+    call("block", json!({ "user": "@bob", "target": "@fay" }));
+    call("post", json!({ "user": "@bob", "text": "" }));
+    call("unfollow", json!({ "user": "@eve", "target": "@bob" }));
+    delete_account(&key, "@bob");
+    crate::backups::await_output(&cluster, "jobs murmurline", "0 due, 0 later");
+    for user in ["@eve", "@fay"] {
+        assert_eq!(key.call("timeline", json!({ "user": user })).ok()["items"], json!([]), "{user}");
+    }
+}
+
+#[test]
+fn a_post_reaches_a_follower_whom_a_stalled_ledger_had_kept_out_of_its_snapshot() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--ledgers 2");
+    let key = cluster.deploy(FOLDER.as_ref());
+    let call = |function, arguments| key.stranger().call(function, arguments).ok();
+    let pairs = Vec::from_iter((0..32).map(|number| (format!("reader{number}"), format!("author{number}"))));
+    let members =
+        Vec::from_iter(cluster.nodes("ledger").into_iter().filter(|node| node.ledgers.contains(&1)));
+    assert!(members.iter().all(|node| !node.ledgers.contains(&0)));
+    members.iter().for_each(|node| node.freeze());
+    let posts = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_secs(5));
+            members.iter().for_each(|node| node.signal(libc::SIGCONT));
+        });
+        together(pairs.len(), |number| {
+            let (reader, author) = &pairs[number];
+            call("follow", json!({ "user": reader, "targets": [author] }));
+            std::thread::sleep(Duration::from_millis(1100));
+            call("post", json!({ "user": author, "text": "" }))["id"].take()
+        })
+    });
+    for ((reader, _), post) in pairs.iter().zip(posts) {
+        eventually("the follower has the post, once", || {
+            let items = call("timeline", json!({ "user": reader }))["items"].take();
+            (items[0]["id"] == post && items[1].is_null()).then_some(())
+        });
+    }
 }
 
 /// Pages through Bob's timeline, whose posts are out of order in that feed.

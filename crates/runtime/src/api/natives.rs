@@ -47,6 +47,7 @@ pub(super) enum Native {
     Uuid,
     OrderedId,
     Now,
+    Lag,
     Random,
     Log(&'static str),
     PromiseAll,
@@ -184,6 +185,7 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
         Native::Uuid => context::uuid(engine, this),
         Native::OrderedId => context::ordered_id(engine, this),
         Native::Now => context::now(engine, this).map(|now| Js::number(now as f64)),
+        Native::Lag => context::lag(engine, this).map(|lag| Js::number(lag as f64)),
         Native::Random => context::random(engine),
         Native::Log(level) => context::log(engine, level, arguments),
     }

@@ -55,6 +55,9 @@ pub struct Node {
     pub up: bool,
     pub pid: Option<i32>,
     pub dir: Option<PathBuf>,
+    /// Those of which it is a member.
+    #[serde(default)]
+    pub ledgers: Vec<u32>,
 }
 
 impl Node {
