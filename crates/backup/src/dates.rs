@@ -51,6 +51,17 @@ impl Backup {
         }
     }
 
+    /// The cluster's time at a date that has this cut. It is later than the cut if nothing was being written then.
+    pub fn time_at(&self, cut: Time, date_ms: u64) -> Result<Time> {
+        let next = self.stored(self.first_commit(|it: &Commit| it.end.time > cut)?.number)?;
+        // While nothing happens, the window grows with no commit.
+        let quiet_until =
+            if next.end.time > cut { next.clocks.quiet_until } else { Some(self.window()?.latest) };
+        let before =
+            |quiet: Point| Some(quiet.time - Duration::from_millis(quiet.date_ms.checked_sub(date_ms)?));
+        Ok(quiet_until.and_then(before).map_or(cut, |time| time.max(cut)))
+    }
+
     fn cut_within(&self, Window { earliest, latest }: Window, date_ms: u64) -> Result<Time> {
         if date_ms == earliest.date_ms {
             return Ok(earliest.time);

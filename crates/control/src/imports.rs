@@ -9,7 +9,7 @@
 //! an import that has a record is never aborted, and one that was called done is never made again.
 //!
 //! **An import that may have [old expiries](hence_jobs::old_expiries) gets its record only once no call of its app can be
-//! running.** Gateways hold the app's calls from then until those are converted.
+//! running.** Gateways hold the app's calls from then until those are converted, and the app's next import stays staged until then.
 //!
 //! A store that reaches the record without having prepared a span must copy that span. So the replicas
 //! that voted are kept until three are synced past the record.
@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{Time, View, rules};
+use hence_jobs::old_expiries;
 use hence_lattice::{Place, Span, Text, Write};
 use hence_wire::ballot::Edition;
 use hence_wire::deletion::Deletions;
@@ -230,7 +231,7 @@ impl Committer {
         if self.fence.passed(import.id, map, liveness, frontier, io.now()).is_none() {
             return;
         }
-        let may_have_expiries = map.apps.get(&import.app).is_some_and(hence_jobs::old_expiries::may_be_in);
+        let may_have_expiries = map.apps.get(&import.app).is_some_and(old_expiries::may_be_in);
         if may_have_expiries && !self.is_app_still(import, map, fleet, io.now()) {
             return;
         }
@@ -281,7 +282,9 @@ impl Committer {
         let taken_in = reports.values().filter_map(|report| report.last_import());
         let earliest = taken_in.filter(|last| last.id >= import.id).min_by_key(|last| (last.id, last.time));
         let phase = match (import.phase, self.saved) {
-            (Phase::Staging, _) if every_replica(&has_voted) => Phase::Committing,
+            (Phase::Staging, _) if every_replica(&has_voted) && !old_expiries::hold_up_import(map) => {
+                Phase::Committing
+            }
             (Phase::Committing, Some((id, time))) if id == import.id => Phase::Committed(time),
             (Phase::Committing, _) if let Some(last) = earliest => Phase::Committed(last.time),
             // Nothing can say whether it has a record, and no rows are left for one to bring in.

@@ -173,7 +173,7 @@ impl Sends {
     }
 
     /// The gateway's lease must have been confirmed since the claim, or a pause may have returned that its `map` lacks.
-    pub fn send(&mut self, ticket: Ticket, attempt: Try, map: &Map, now: Moment) {
+    pub fn send(&mut self, ticket: Ticket, mut attempt: Try, map: &Map, now: Moment) {
         let Order { app, namespace, step, .. } = &attempt.order;
         let app = map.apps.get(app).filter(|it| it.manifest.namespace(app) == namespace.as_str());
         let (Action::Sent { job, .. }, Some(app), true) = (step.action, app, now < attempt.deadline) else {
@@ -191,7 +191,10 @@ impl Sends {
                     .or_insert(job.to_string().try_into().expect("a UUID is plain text"));
                 (self.deliver)(Delivery { request, reply });
             }
-            Err(why) => reply.send(Err(why)),
+            Err(why) => {
+                attempt.exchange.withheld = Some(format!("the request did not leave, as {why}"));
+                reply.send(Err(why));
+            }
         }
         self.sent.insert(ticket, attempt);
     }

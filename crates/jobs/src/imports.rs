@@ -2,7 +2,7 @@
 //! ids, and unrelated jobs share one.
 //!
 //! Invariant: **no ledger that has heard of an import with an app's hidden families saves a write to them until it is
-//! over.** So if they hold no job once every ledger has heard, they hold none when it takes effect. The import's command
+//! over,** but for the removal of old expiries. So if they hold no job once every ledger has heard, they hold none when it takes effect. The import's command
 //! checks that before it sends a line of theirs.
 //!
 //! Invariant: **an app has a [`mark`] from the first step of any of its jobs on.** A job that is done leaves no other
@@ -16,6 +16,7 @@ use hence_wire::map::{App, Declaration, Map};
 use serde::de::IgnoredAny;
 use uuid::Uuid;
 
+use crate::outgoing::Exchange;
 use crate::queue::{Bucket, Field, Stored};
 use crate::{Hidden, old_expiries};
 
@@ -57,12 +58,15 @@ pub fn with_jobs(map: &Map) -> Option<&Import> {
 pub fn must_wait(writes: &[Write], map: &Map) -> bool {
     with_jobs(map).is_some_and(|import| {
         let hidden = Hidden::ALL.map(|hidden| hidden.family(map.namespace(&import.app)));
-        writes.iter().any(|write| hidden.contains(&write.family))
+        let is_conversion =
+            |op: &Op| matches!(op, Op::AssignField(_, None) | Op::Clear) && old_expiries::hold_up_import(map);
+        writes.iter().any(|write| hidden.contains(&write.family) && !is_conversion(&write.op))
     })
 }
 
 /// Refuses a field of `$jobs` that no request could have written. A step removes only the field that its job should have.
-pub fn check_waiting(id: &str, name: &str, json: &str) -> Result<(), String> {
+/// It also refuses a request that `app` could not send, as that would use up its tries.
+pub fn check_waiting(app: &App, id: &str, name: &str, json: &str) -> Result<(), String> {
     if Bucket::with_id(id).is_none() {
         return old_expiries::check(id, name, json);
     }
@@ -70,7 +74,10 @@ pub fn check_waiting(id: &str, name: &str, json: &str) -> Result<(), String> {
     let field = field.ok_or_else(|| {
         format!("{name:.80} is no job's name: that is a date of 16 digits, a lower-case UUID and a step, with / between")
     })?;
-    check_job(id, field.job, &[false, true], json).map(drop)
+    let Stored { task, .. } = check_job(id, field.job, &[false, true], json)?;
+    let Some(exchange) = Exchange::of(&task.function, &task.arguments) else { return Ok(()) };
+    let prepared = exchange.request.prepare(&app.secrets, &app.origins);
+    prepared.map(drop).map_err(|why| format!("the job {} has a request to send, but {why}", field.job))
 }
 
 /// The same for a field of `$failed`.

@@ -13,7 +13,8 @@ use std::ops::Range;
 
 use hence_causal::Time;
 use hence_lattice::{Family, Kind, Op, Text, Write};
-use hence_wire::map::App;
+use hence_wire::import::Phase;
+use hence_wire::map::{App, Map};
 use serde::Deserialize;
 use uuid::Uuid;
 
@@ -25,6 +26,18 @@ pub const SLOTS: Range<u16> = 0..1024;
 /// Whether an app must wait for its expiries to be converted. Its calls could otherwise read keys past their dates.
 pub fn may_be_in(app: &App) -> bool {
     app.has_old_expiries && Hidden::Jobs.is_used_by(app)
+}
+
+/// Whether the import under way must wait for its app's expiries to be converted. Their dates would otherwise be given to the
+/// keys that it has replaced.
+pub fn hold_up_import(map: &Map) -> bool {
+    let staging = map.import.as_ref().filter(|import| import.phase == Phase::Staging);
+    staging.and_then(|import| map.apps.get(&import.app)).is_some_and(may_be_in)
+}
+
+/// A value that changes whenever an import may bring more of them, which it does only once it is past staging.
+pub fn last_import(map: &Map) -> Option<Time> {
+    map.import.as_ref().map(|import| Time(import.id.0 - u64::from(import.phase == Phase::Staging)))
 }
 
 /// The ids of a slot's two queues.

@@ -50,6 +50,9 @@ pub struct Exchange {
     /// Only in the step that saves it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub response: Option<Incoming>,
+    /// Why the request did not leave, if it did not. That is only in the same step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withheld: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -195,7 +198,7 @@ impl Exchange {
         match (self.fate(step), self.status()) {
             (Fate::Taken, _) => None,
             (Fate::Refused, _) if self.then.is_some() => None,
-            (_, 0) => Some(format!("{origin} gave no answer")),
+            (_, 0) => Some(self.withheld.clone().unwrap_or_else(|| format!("{origin} gave no answer"))),
             (_, status) => Some(format!("{origin} answered {status}")),
         }
     }
@@ -206,6 +209,7 @@ impl Exchange {
             return Sequel { again: task, then: None, least_pause: Some(0) };
         };
         let is_open = exchange.fate(step) == Fate::Open;
+        exchange.withheld = None;
         let mut response = exchange.response.take().unwrap_or_default();
         let retry_after = std::mem::take(&mut response.retry_after).min(MAX_RETRY_AFTER);
         if matches!(response.status, 408 | 429) {

@@ -3,13 +3,16 @@
 //! An export has no receipts, so the cluster that imports it cannot tell a retry from a new request. It therefore
 //! refuses every dated key from before the export, and [those that such lines list](super::used_keys). Every ledger has
 //! heard of that before the import's input ends, and so before any of its lines shows.
+//!
+//! Nor does the input end until cluster time has reached that date. Ordered ids and a stream's versions are cluster times, and
+//! would otherwise go back.
 
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hence_causal::Time;
 use hence_lattice::Text;
 use hence_store::import::BadLine;
@@ -24,6 +27,8 @@ use crate::terminal::wait;
 const START: &[u8] = br#"{"exported""#;
 /// A later date is refused, as nothing can undo it, and no dated key would be taken until it had come.
 const MAX_AHEAD: Duration = Duration::from_secs(60);
+const AHEAD: &str = "this export is dated in the future: check the clocks of both clusters, and of the machines that ran the commands";
+const LOOK_AT_TIME_EVERY: Duration = Duration::from_millis(50);
 const MAX_NAMESPACE_BYTES: usize = 256;
 pub const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
 
@@ -42,6 +47,8 @@ struct Header {
 pub struct ExportDate {
     read: AtomicU64,
     applied: AtomicU64,
+    /// When cluster time was last found to be before it.
+    was_ahead: Mutex<Option<Instant>>,
     /// Those whose keys have no receipts yet.
     used: Mutex<Vec<Header>>,
 }
@@ -72,7 +79,7 @@ impl ExportDate {
             || !self.used.lock().expect("a panic aborts").is_empty()
     }
 
-    /// Returns once every member of every ledger refuses the keys from before the dates that have been read.
+    /// Has every member of every ledger refuse the keys from before the dates that have been read, if cluster time has reached those.
     pub fn expire_keys(&self, cluster: &Cluster, app: &str) -> Result<()> {
         // The lock holds the reading back meanwhile.
         for Header { used, apps, .. } in self.used.lock().expect("a panic aborts").drain(..) {
@@ -80,6 +87,16 @@ impl ExportDate {
         }
         let date = self.read.load(SeqCst);
         if date <= self.applied.load(SeqCst) {
+            return Ok(());
+        }
+        let mut was_ahead = self.was_ahead.lock().expect("a panic aborts");
+        if was_ahead.is_some_and(|then| then.elapsed() < LOOK_AT_TIME_EVERY) {
+            return Ok(());
+        }
+        let status = cluster.status()?;
+        if date > status.frontier.as_millis() {
+            ensure!(date <= (status.frontier + status.frontier_age + MAX_AHEAD).as_millis(), AHEAD);
+            *was_ahead = Some(Instant::now());
             return Ok(());
         }
         let version = cluster.edit(Edit::ExpireKeys(Time::from_millis(date)))?.version;
@@ -104,7 +121,7 @@ fn parse_header(line: &[u8]) -> Result<Header, String> {
     let header: Header = serde_json::from_slice(line)
         .map_err(|_| r#"an export's first line is {"exported":N}, with N in Unix milliseconds"#)?;
     if header.exported > (hence_net::wall() + MAX_AHEAD).as_millis() {
-        return Err("this export is dated in the future: check the clocks of both machines".into());
+        return Err(AHEAD.into());
     }
     if header.apps.iter().any(|name| name.len() > MAX_NAMESPACE_BYTES) {
         return Err("this names no app that can have been exported".into());

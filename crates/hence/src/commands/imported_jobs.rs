@@ -2,14 +2,15 @@
 //!
 //! No batch with such a line is sent before the check, as a command that resumes does not parse what the stores have.
 
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use hence_jobs::{Hidden, imports, timer};
 use hence_lattice::{Family, Key, Selector, Value};
 use hence_store::import::{BadLine, Batch, Schema};
+use hence_wire::map::App;
 use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::read::Want;
 use hence_wire::message::survey::Selection;
@@ -27,6 +28,7 @@ const REPEAT: &str = "this app has run jobs, or has data, so it may have run the
 
 /// What an app that has no job may yet be given.
 struct Allowed {
+    app: Arc<App>,
     has_run_jobs: bool,
     /// These keep their own states, which know of later runs.
     timers_in_use: Vec<Key>,
@@ -56,8 +58,11 @@ impl JobsCheck {
         let Some(allowed) = has_jobs.then(|| self.await_check()).flatten() else { return parsed };
         let mut schema = schema.clone();
         schema.kept.clone_from(&allowed.timers_in_use);
-        schema.check_fields(Hidden::Jobs.name(), imports::check_waiting);
-        schema.check_fields(Hidden::Failed.name(), imports::check_failed);
+        let app = allowed.app.clone();
+        let check_waiting =
+            move |id: &str, name: &str, json: &str| imports::check_waiting(&app, id, name, json);
+        schema.check_fields(Hidden::Jobs.name(), Arc::new(check_waiting));
+        schema.check_fields(Hidden::Failed.name(), Arc::new(imports::check_failed));
         if allowed.has_run_jobs {
             [Hidden::Jobs, Hidden::Failed].iter().for_each(|hidden| schema.refuse(hidden.name(), REPEAT));
         }
@@ -99,7 +104,8 @@ fn check(cluster: &Cluster, app: &str) -> Result<Option<Allowed>> {
 }
 
 fn read_past_runs(cluster: &Cluster, status: &Status, app: &str) -> Result<Allowed> {
-    let functions = &app_named(&status.map, app)?.manifest.functions;
+    let known = app_named(&status.map, app)?;
+    let functions = &known.manifest.functions;
     let namespace = status.map.namespace(app);
     let key = |function: &str| Key { family: Hidden::Timers.family(namespace), id: function.into() };
     let keys = functions.keys().map(|function| key(function)).chain([imports::mark(namespace)]);
@@ -111,7 +117,7 @@ fn read_past_runs(cluster: &Cluster, status: &Status, app: &str) -> Result<Allow
         let Value::Register(Some(state)) = state else { return None };
         timer::State::parse(&state)?.has_run(function.timer.as_ref()).then(|| key(name))
     });
-    Ok(Allowed { has_run_jobs, timers_in_use: in_use.collect() })
+    Ok(Allowed { app: known.clone().into(), has_run_jobs, timers_in_use: in_use.collect() })
 }
 
 /// The first builds with jobs left no mark. Any restart may have been an upgrade, and any restore of their backup.

@@ -16,6 +16,7 @@ use hence_jobs::Hidden;
 use hence_jobs::old_expiries::{self, Expiries, SLOTS};
 use hence_lattice::{Elements, Json, Key, Selector, Text, Value};
 use hence_wire::Address;
+use hence_wire::import::Phase;
 use hence_wire::map::{Map, NodeId, Role};
 use hence_wire::message::admin::{Command, Edit, Reply, Status};
 use hence_wire::message::read::Want;
@@ -68,7 +69,8 @@ fn watch(cluster: &Cluster, node: NodeId, controller: Address) -> Result<()> {
 
 /// The apps that may have old expiries, and are being given no more.
 fn due(map: &Map) -> impl Iterator<Item = &Text> {
-    let importing = hence_jobs::imports::with_jobs(map).map(|import| &import.app);
+    let importing =
+        hence_jobs::imports::with_jobs(map).filter(|it| it.phase != Phase::Staging).map(|it| &it.app);
     let apps = map.apps.iter().filter(|(_, app)| app.has_old_expiries && map.restoring.is_none());
     apps.map(|(name, _)| name).filter(move |&name| Some(name) != importing)
 }
@@ -78,7 +80,7 @@ fn convert_all(cluster: &Cluster, node: NodeId) -> Result<()> {
     if roles.iter().find(|it| it.role == Role::Controller && it.up).is_none_or(|first| first.node != node) {
         return Ok(());
     }
-    let import = map.import.as_ref().map(|import| import.id);
+    let import = old_expiries::last_import(&map);
     let end = |apps| cluster.edit(Edit::EndOldExpiries { apps, import }).map(drop);
     let (with_jobs, others): (Vec<_>, Vec<_>) =
         due(&map).cloned().partition(|app| old_expiries::may_be_in(&map.apps[app]));

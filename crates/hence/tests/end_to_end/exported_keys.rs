@@ -110,3 +110,16 @@ fn used_keys_follow_an_app_through_other_names_and_reach_no_app_of_its_old_name(
     }
     keys.iter().for_each(|key| assert_eq!(add(&mut namesake, key), 200));
 }
+
+#[test]
+fn an_export_that_is_ahead_of_cluster_time_takes_effect_only_once_that_has_caught_up() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let source = "import { query } from 'hence'; export const now = query((ctx) => ctx.now());";
+    let mut client = cluster.deploy(&cluster.write_app("app", source));
+    let exported = SystemTime::now() + Duration::from_secs(8);
+    std::fs::write(cluster.scratch.path().join("export"), header(exported)).unwrap();
+    cluster.run("import app export");
+    let now = Duration::from_millis(client.call("now", json!({})).ok().as_u64().unwrap() + 1);
+    assert!(UNIX_EPOCH + now >= exported, "ordered ids and versions have gone back");
+}

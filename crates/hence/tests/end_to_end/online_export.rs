@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use crate::backups::assert_says;
-use crate::harness::{Cluster, Tallies, has_namespace, succeeds};
+use crate::harness::{Cluster, Tallies, eventually, has_namespace, succeeds};
 use crate::offline_export::files_of_lines;
 use crate::restores::{destroy, read_every_kind, write_every_kind};
 
@@ -90,6 +90,28 @@ fn parts_from_a_backup_need_no_cluster_and_are_together_the_export_of_their_date
     let (new, new_client) = Cluster::serving_with("--storage 3");
     succeeds(new.command("import contract").args(files.concat()));
     assert!(read_every_kind(&new_client) == values);
+}
+
+#[test]
+fn a_key_that_expired_while_nothing_was_written_is_left_out_of_a_backups_export() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let source = "import { mutation, query, register } from 'hence';
+        const codes = register('codes');
+        export const issue = mutation((ctx, { id, life }) => {
+          codes.put(ctx, id, 1), codes.clear(ctx, id, { at: ctx.now() + life });
+        });
+        export const has = query(async (ctx, id) => (await codes.get(ctx, id)) !== undefined);";
+    let mut client = cluster.deploy(&cluster.write_app("app", source));
+    cluster.back_up();
+    client.call("issue", json!({"id": "lasting", "life": 3_600_000})).ok();
+    client.call("issue", json!({"id": "brief", "life": 3000})).ok();
+    eventually("it expires", || (client.call("has", json!("brief")).ok() == false).then_some(()));
+    let date = cluster.wait_until_backed_up();
+    cluster.wait_until_backed_up();
+    let report =
+        cluster.run(&format!("export app out --from {} --at {date}", cluster.backup_folder().display()));
+    assert_says(report, "Exported 1 keys");
 }
 
 #[test]

@@ -81,6 +81,12 @@ impl Remains {
         (0..).zip(&self.ledgers).flat_map(missing).collect()
     }
 
+    /// No record that is left is later than this.
+    pub fn newest(&self) -> Time {
+        let pieces = self.ledgers.iter().flat_map(|ledger| &ledger.pieces);
+        pieces.map(|(held, _)| held.through).max().unwrap_or(Time::ZERO)
+    }
+
     /// For each ledger, how many logs go to its end.
     pub fn copies(&self) -> impl Iterator<Item = usize> {
         self.ledgers.iter().map(|ledger| ledger.copies)

@@ -58,7 +58,7 @@ pub(super) fn send(engine: &Engine, this: Ref, request: Ref, then: Ref, argument
         engine,
         call,
         outgoing::FUNCTION,
-        Exchange { request, then, turned_away: None, response: None }.to_json(),
+        Exchange { request, then, turned_away: None, response: None, withheld: None }.to_json(),
         None,
     )
 }

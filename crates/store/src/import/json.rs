@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hence_causal::Time;
 use hence_lattice::{
@@ -27,7 +28,7 @@ const MAX_DATE: u64 = 8_640_000_000_000_000;
 pub(super) const GOES_ON: &[u8] = b"";
 
 /// Is shown a map's id, and a field's name and value. It says what is wrong with them.
-pub type FieldCheck = fn(&str, &str, &str) -> Result<(), String>;
+pub type FieldCheck = Arc<dyn Fn(&str, &str, &str) -> Result<(), String> + Send + Sync>;
 
 /// The families that an import may name, and the reason for each that it may not.
 #[derive(Clone, Default)]
@@ -38,7 +39,7 @@ pub struct Schema {
     import: Time,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Declared {
     family: Family,
     /// How many entries a feed keeps.
@@ -109,7 +110,7 @@ impl Schema {
                     family,
                     keep: declaration.keep,
                     order: declaration.order,
-                    check: |_, _, _| Ok(()),
+                    check: Arc::new(|_, _, _| Ok(())),
                 }),
             )
         });
@@ -146,11 +147,9 @@ impl Schema {
         }
         let Fields { family: Name(name), id, value, after, expires, retired } =
             serde_json::from_str(line).map_err(explain)?;
-        let Declared { family, keep, order, check } = self
-            .families
-            .get(&*name)
-            .copied()
-            .ok_or_else(|| format!("the app declares no family named {name:?}"))??;
+        let declared =
+            self.families.get(&*name).ok_or_else(|| format!("the app declares no family named {name:?}"))?;
+        let &Declared { family, keep, order, ref check } = declared.as_ref().map_err(|why| *why)?;
         id.checked()?;
         if expires.is_some_and(|at| at > MAX_DATE) {
             return Err("`expires` must be a date in Unix milliseconds".into());

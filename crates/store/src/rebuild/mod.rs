@@ -285,11 +285,9 @@ impl Rebuild {
         Ok(digest)
     }
 
-    /// Writes the keys in `spans` to each of `lines`, as they are at the rows' `snapshot`.
-    pub fn export(&self, spans: Spans, snapshot: Time, lines: &mut [Lines<impl Write>]) -> Result<()> {
-        self.each_row(spans, snapshot, &mut |key, cell| {
-            lines.iter_mut().try_for_each(|it| it.push(key, cell))
-        })
+    /// Writes the keys in `spans` to each of `lines`, but for those that have expired by `now`.
+    pub fn export(&self, spans: Spans, now: Time, lines: &mut [Lines<impl Write>]) -> Result<()> {
+        self.each_row(spans, now, &mut |key, cell| lines.iter_mut().try_for_each(|it| it.push(key, cell)))
     }
 
     fn each_row(&self, spans: Spans, snapshot: Time, sink: &mut Sink) -> Result<()> {

@@ -126,7 +126,7 @@ pub enum Edit {
         app: Text,
         changes: Vec<crate::index::Change>,
     },
-    /// Says that these apps have no expiries of an earlier release, unless an import has begun since this one.
+    /// Says that these apps have no expiries of an earlier release, unless an import has moved on since `import` was taken.
     EndOldExpiries {
         apps: Vec<Text>,
         import: Option<Time>,

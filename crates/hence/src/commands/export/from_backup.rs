@@ -23,7 +23,10 @@ pub fn write(export: &Export, from: &str) -> Result<Written> {
         None => check_latest(&backup, latest.date_ms).map(|()| latest.time)?,
     };
     let plan = backup.plan(cut, &share(export.part)?)?;
-    let (draft, (part, _)) = (Draft::new(export, &plan.map)?, export.part.unwrap_or_default());
+    let (mut draft, (part, _)) = (Draft::new(export, &plan.map)?, export.part.unwrap_or_default());
+    let date_ms = export.at.unwrap_or(latest.date_ms);
+    let now = backup.time_at(cut, date_ms)?;
+    draft.reach(now);
     let rebuilt = Scratch::default().rebuild(draft.scratch.path(), &plan)?;
     let rows = &rebuilt.rows;
 
@@ -32,14 +35,14 @@ pub fn write(export: &Export, from: &str) -> Result<Written> {
     let shares = Vec::from_iter((part as usize * MAX_THREADS..).zip(rows.whole().divide(thread_count())));
     let written = in_parallel(&shares, |(number, share)| {
         let mut lines = draft.begin_part(*number)?;
-        rows.export(share.clone(), cut, &mut lines)?;
+        rows.export(share.clone(), now, &mut lines)?;
         finish_part(lines)
     });
     let summaries = written.into_iter().collect::<Result<Vec<_>>>().context("nothing was exported")?;
     if part == 0 {
         draft.write_used_keys(|write| read_receipts(&plan, write))?;
     }
-    let when = date(hence_causal::Time::from_millis(export.at.unwrap_or(latest.date_ms)));
+    let when = date(hence_causal::Time::from_millis(date_ms));
     Ok((draft, summaries.iter().flatten().map(|it| it.keys).sum(), vec![format!("They are as at {when}")]))
 }
 

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use hence_causal::Time;
 use hence_jobs::Hidden;
 use hence_lattice::{Family, Kind, Text};
 use hence_store::jsonl::{Lines, Summary};
@@ -65,7 +66,7 @@ struct Draft {
     scratch: TempDir,
     /// Each folder to write to, and its families by name.
     outputs: Vec<(PathBuf, BTreeMap<Family, Text>)>,
-    /// Since 1970. The cluster may have applied any idempotency key that is dated earlier.
+    /// Since 1970. The cluster may have applied any idempotency key that is dated earlier, and its keys hold no later cluster time.
     date: Duration,
 }
 
@@ -147,6 +148,11 @@ impl Draft {
             outputs,
             date: UNIX_EPOCH.elapsed()?,
         })
+    }
+
+    /// Notes that its keys may hold cluster times up to this one, which may be ahead of this machine's clock. It comes before any part.
+    fn reach(&mut self, time: Time) {
+        self.date = self.date.max(Duration::from_millis(time.as_millis() + 1));
     }
 
     /// `read` shows its argument the cluster's receipts. There is no file unless it needs one.

@@ -24,11 +24,12 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
     // An old map would lack the newer families.
     let map = maps::newest(&*cluster.registry()?, &Vec::from_iter(nodes.iter().map(node)))?;
     let map = map.context("neither the registry nor any of the folders has a map")?;
-    let (draft, _spinner) = (Draft::new(export, &map)?, spinner("Exporting"));
+    let (mut draft, _spinner) = (Draft::new(export, &map)?, spinner("Exporting"));
 
     let stores =
         hence_store::offline::Remains::open(&of_role(&nodes, Role::Store)?, &map, draft.scratch.path())?;
     let ledgers = hence_ledger::Remains::open(&of_role(&nodes, Role::Ledger)?, &map, stores.newest())?;
+    draft.reach(stores.newest().max(ledgers.newest()));
     let shares = Vec::from_iter(Spans::from(Span::ALL).divide(thread_count()).enumerate());
     let written = in_parallel(&shares, |(number, share)| {
         let mut part = draft.begin_part(*number)?;

@@ -21,7 +21,8 @@ use crate::terminal::spinner;
 pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
     scans::with_retries(|| {
         let status = status_after_all_writes(cluster)?;
-        let (draft, _spinner) = (Draft::new(export, &status.map)?, spinner("Exporting"));
+        let (mut draft, _spinner) = (Draft::new(export, &status.map)?, spinner("Exporting"));
+        draft.reach(status.frontier);
         let summaries = write_snapshot(cluster, &status, &draft).context("nothing was exported")?;
         let so_far = Stretch { after: Time::ZERO, through: status.frontier };
         draft.write_used_keys(|write| {

@@ -186,9 +186,33 @@ fn nothing_goes_to_an_origin_that_is_not_allowed_or_is_no_longer() {
     cluster.run(&format!("allow sends {url} --delete"));
     cluster.run("jobs sends --resume");
     eventually("it is tried", || cluster.run("logs --lines 50").contains("may not send to").then_some(()));
+    eventually("the app's log says why", || {
+        cluster.run("logs sends").contains("did not leave").then_some(())
+    });
     assert!(mock.paths().is_empty() && other.paths().is_empty());
     cluster.run(&format!("allow sends {url}"));
     assert_eq!(responses(&cluster, &mut client, json!(["waiting"]))[0][0]["status"], 200);
+}
+
+#[test]
+fn an_import_takes_a_waiting_request_only_once_the_app_can_send_it() {
+    let (cluster, mut client) = serving("--storage 3");
+    let mock = Mock::serve(|_, _| response(200, ""));
+    let request =
+        json!({"url": format!("{}/", mock.origin), "headers": {"Authorization": {"secret": "TOKEN"}}});
+    let exchange = json!({"request": request, "then": ["answered", r#"{"id":"moved"}"#]});
+    let scratch = cluster.scratch.path();
+    std::fs::write(scratch.join("jobs.jsonl"), crate::jobs::line_of_job(2, "ctx.send", exchange, 0)).unwrap();
+    cluster.run("scale sends --max 0");
+    assert!(cluster.refuses("import sends jobs.jsonl").contains("hence allow"));
+    cluster.run(&format!("allow sends {}", mock.origin));
+    assert!(cluster.refuses("import sends jobs.jsonl").contains("TOKEN is not set"));
+    std::fs::write(scratch.join("secret"), "a secret").unwrap();
+    let secret = std::fs::File::open(scratch.join("secret")).unwrap();
+    crate::harness::succeeds(cluster.command("secret sends TOKEN").stdin(secret));
+    cluster.run("import sends jobs.jsonl");
+    cluster.run("scale sends --max 3");
+    assert_eq!(responses(&cluster, &mut client, json!(["moved"]))[0][0]["status"], 200);
 }
 
 /// Ten tries take over eight minutes, so this imports requests that have had nine.

@@ -193,3 +193,29 @@ fn an_app_that_is_started_amid_an_import_sees_no_key_past_its_date() {
     assert!(import.wait().unwrap().success());
     expiring::assert_dates_are_kept("expiring", &mut client);
 }
+
+/// The first controller would have converted the expiries before the second import.
+#[test]
+fn a_key_that_a_second_import_replaces_gets_no_date_from_the_first() {
+    let ((old, _), (new, _)) = (unpack("6e8331e6-waiting"), Cluster::serving_with("--storage 3"));
+    let mut client = expiring::deploy(&new, "expiring");
+    let line = json!({"family": "register", "id": "folded, past", "value": 7});
+    fs::write(new.scratch.path().join("mended.jsonl"), line.to_string()).unwrap();
+    let files =
+        fs::read_dir(old.scratch.path().join("expiring-export")).unwrap().map(|it| it.unwrap().path());
+    new.run("scale expiring --max 0");
+    let converter = new.nodes("controller")[0].thread("old-expiries").expect("each controller has one");
+    if !converter.freeze() {
+        return;
+    }
+    succeeds(
+        new.command("import expiring")
+            .args(files.filter(|it| it.extension().is_some_and(|it| it == "jsonl"))),
+    );
+    let mut second = new.command("import expiring mended.jsonl").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    converter.thaw();
+    assert!(second.wait().unwrap().success());
+    new.run("scale expiring --max 1");
+    assert_eq!(client.call("read", json!("folded, past")).ok(), json!([7, [], 0, null, [], [], []]));
+}
