@@ -1,9 +1,11 @@
 //! What the clocks of the controllers' and storage nodes' machines say, taken together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_causal::Time;
 use hence_wire::clock::{DateBounds, Proof, agree, distance};
+use hence_wire::map::{MachineId, Map, Node};
 use hence_wire::message::control::Report;
 
 /// A warning names no more machines than this.
@@ -77,6 +79,18 @@ impl Clocks {
                 named.join(", ")
             ));
         }
+    }
+}
+
+/// Returns what names a node's machine, and so its wall clock. A node with no name for its machine goes by that of a node beside it.
+/// On loopback each zone stands for a machine.
+pub fn machines_of<'a>(map: &'a Map) -> impl Fn(&'a Node) -> (Option<MachineId>, &'a str) {
+    let named = map.nodes.values().filter_map(|node| node.machine_ip().zip(node.named_machine()));
+    let names = BTreeMap::from_iter(named);
+    move |node| match (node.named_machine(), node.machine_ip()) {
+        (None, Some(ip)) if ip.is_loopback() => (Some(MachineId::At(ip)), &node.zone),
+        (None, Some(ip)) => (Some(names.get(&ip).copied().unwrap_or(MachineId::At(ip))), ""),
+        (name, _) => (name, ""),
     }
 }
 

@@ -154,6 +154,7 @@ impl ControllerState {
         self.liveness.adopt(&map, io.now());
         self.fleet.reconsider();
         self.retirements.adopt(&map, io.now());
+        self.edit_queue.follow(&map, io.now());
         self.council = map.with_role(Role::Controller).map(|(node, _)| node).collect();
         hence_wire::level::reach(map.level);
         self.map = map;
@@ -337,7 +338,7 @@ impl ControllerState {
 
     /// Zero if it is not known. A controller that is cut off may have missed an operator's word.
     fn date(&self, now: Moment) -> Time {
-        self.timekeeper.date(now).filter(|_| !self.is_cut_off).unwrap_or_default()
+        self.timekeeper.given_date(now).filter(|_| !self.is_cut_off).unwrap_or_default()
     }
 
     /// Rule 913. A ledger may propose its `next` epoch before any pulse has told it what this controller kept.
@@ -359,11 +360,13 @@ impl ControllerState {
         self.pulse.down = self.liveness.down(map, now);
         let is_cut_off = self.controllers_up(now).count() < self.majority();
         self.is_cut_off = is_cut_off;
-        let is_new = map.ledgers.iter().all(|epoch| epoch.members.is_empty());
+        // A restore founds its ledgers on the first three machines, and its ranges once all have joined.
+        let is_new = map.ledgers.iter().all(|epoch| epoch.members.is_empty())
+            || (map.restoring.is_some() && map.ranges.is_empty());
         if is_new || self.timekeeper.is_due(now) {
             // One that is cut off may hear only the few machines whose clocks are wrong.
             let clocks = if is_cut_off { Default::default() } else { self.liveness.clocks(map, now) };
-            self.timekeeper.read(clocks, is_new, io);
+            self.timekeeper.read(clocks, is_new, self.pulse.closed, io);
         }
         self.pulse.guards_passed = self
             .guard_changes
@@ -441,7 +444,7 @@ impl ControllerState {
                 hence_jobs::timer::note_deploy(
                     before,
                     app,
-                    self.timekeeper.date(now).map_or(Time::ZERO, |date| date.max(self.pulse.closed)),
+                    self.timekeeper.given_date(now).map_or(Time::ZERO, |date| date.max(self.pulse.closed)),
                 );
             }
         }
@@ -555,7 +558,7 @@ impl ControllerState {
         let guests = &self.liveness.guests;
         let map = if lists_guests { Arc::new(self.map.with_guests(guests.iter())) } else { self.map.clone() };
         Status {
-            date: self.timekeeper.date(now),
+            date: self.timekeeper.given_date(now),
             roles: self.liveness.status(&map, now),
             map,
             executors: self.fleet.executors(lists_guests, now),

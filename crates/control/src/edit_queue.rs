@@ -1,5 +1,10 @@
 //! Operators' edits, on their way from a connection to every gateway's map.
+//!
+//! Invariant: **an edit that its command has given up never follows a later one** (rule 84). A deadline cannot ensure that, as this
+//! machine's clock may miss a pause. So an edit is declined if one that may have been sent after it has been made first. A command that
+//! is still there sends it again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +20,8 @@ const MAX_PENDING: usize = 256;
 /// How many edits the map remembers. One that is tried again after more than these is refused.
 const REMEMBERED: usize = 64;
 pub const EDIT_TIMEOUT: Duration = Duration::from_secs(8);
+/// Why an edit is declined that has not been made, and may be sent again at once.
+pub const OVERTAKEN: &str = "another change has been made since this was sent";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -38,8 +45,9 @@ struct Pending {
     from: Peer,
     id: u64,
     edit: Edit,
-    /// It had not been carried out by the version `after`, which rises as this controller learns so.
     ticket: Option<Ticket>,
+    /// It had not been carried out by this version, which rises from its ticket's as this controller learns so.
+    undone_in: u64,
     /// For a deploy, its code.
     code: Option<CodeId>,
     is_stored: bool,
@@ -81,18 +89,31 @@ impl Pending {
     /// Rule 84. Whether it has been carried out already, by this controller or another.
     fn is_done(&mut self, map: &Map) -> Result<bool, Declined> {
         let is_remembered = self.is_remembered();
-        let Some(ticket) = self.ticket.as_mut().filter(|_| is_remembered) else { return Ok(false) };
+        let Some(ticket) = self.ticket.filter(|_| is_remembered) else { return Ok(false) };
         if matches!(self.stage, Stage::Spreading(_))
             || map.recent_edits.done.iter().any(|&(id, _)| id == ticket.id)
         {
             return Ok(true);
         }
-        if map.recent_edits.forgotten > ticket.after {
+        if map.recent_edits.forgotten > self.undone_in {
             let reason = "outcome unknown: many other changes have been made since this was sent; look, then try again";
             return Err(Declined::Invalid(reason.into()));
         }
-        ticket.after = ticket.after.max(map.version);
+        self.undone_in = self.undone_in.max(map.version);
         Ok(false)
+    }
+
+    /// Declines it if the map has an edit that may have been sent later.
+    fn check_order(&self, map: &Map, sent_by: &BTreeMap<u64, Moment>) -> Result<(), Declined> {
+        let Some(ticket) = self.ticket.filter(|_| self.is_remembered()) else { return Ok(()) };
+        let may_be_later = |&(id, version): &(u64, u64)| {
+            version > ticket.after && sent_by.get(&id).is_none_or(|&moment| moment > ticket.sent_after)
+        };
+        if map.recent_edits.done.iter().any(may_be_later) {
+            Err(Declined::NotNow(OVERTAKEN.into()))
+        } else {
+            Ok(())
+        }
     }
 
     /// Rule 311. The map that the ledger nodes must have before `draft` may follow it, if its code keeps more of a feed.
@@ -127,7 +148,10 @@ pub struct Spread<'a> {
 
 #[derive(Default)]
 pub struct EditQueue {
+    /// In the order in which they were sent.
     pending: Vec<Pending>,
+    /// For each edit that the map remembers, a moment by which its command had begun.
+    sent_by: BTreeMap<u64, Moment>,
 }
 
 pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io) {
@@ -152,7 +176,20 @@ impl EditQueue {
         // The deadline runs from its sending, as it may have lain in a socket. A moment that is yet to come is another clock's.
         let sent = ticket.map_or(now, |ticket| ticket.sent_after);
         let (stage, deadline) = (Stage::Unread, if sent <= now { sent + EDIT_TIMEOUT } else { now });
-        self.pending.push(Pending { from, id, edit, ticket, code, is_stored: false, stage, deadline });
+        let undone_in = ticket.map_or(0, |ticket| ticket.after);
+        let place = self.pending.partition_point(|other| other.deadline <= deadline);
+        let pending = Pending { from, id, edit, ticket, undone_in, code, is_stored: false, stage, deadline };
+        self.pending.insert(place, pending);
+    }
+
+    /// Notes the edits that a new map has. Of one that is in this queue, it knows more than that it has been sent by now.
+    pub fn follow(&mut self, map: &Map, now: Moment) {
+        let tickets = || self.pending.iter().filter_map(|pending| pending.ticket);
+        let sent_by = |id| {
+            let own = || tickets().filter(|it| it.id == id).map(|it| it.sent_after).min();
+            self.sent_by.get(&id).copied().or_else(own).unwrap_or(Moment(now.0 + 1))
+        };
+        self.sent_by = map.recent_edits.done.iter().map(|&(id, _)| (id, sent_by(id))).collect();
     }
 
     /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
@@ -245,7 +282,8 @@ impl EditQueue {
                 return true;
             }
             let mut draft = map.clone();
-            let verdict = (edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid))
+            let verdict = (pending.check_order(map, &self.sent_by))
+                .and_then(|()| edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid))
                 .and_then(|()| pending.check_precedence(map))
                 .and_then(|()| edits::check_the_living(&pending.edit, map, &draft, is_up));
             if let Err(declined) = verdict {
@@ -299,7 +337,7 @@ impl EditQueue {
                         "it is in effect, but too few nodes have saved it: see `hence status`".into(),
                     ))
                 }
-                Stage::Spreading(version) if pending.edit.revokes() && !is_enforced(version) => {
+                Stage::Spreading(version) if pending.edit.decides_calls() && !is_enforced(version) => {
                     if !late {
                         return true;
                     }

@@ -42,6 +42,7 @@ use hence_causal::{LedgerId, Time, View};
 use hence_wire::ballot::Edition;
 use hence_wire::cadence::{HEARTBEAT, MISSED};
 use hence_wire::leasing::outlasting;
+use hence_wire::level::Since;
 use hence_wire::map::Map;
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::control::{Control, Grant, Renewal};
@@ -222,7 +223,7 @@ impl Leases {
         self.fresh.push_back((now, frontier));
     }
 
-    pub fn renew(&mut self, peer: Peer, renewal: Renewal, now: Moment) -> Option<Control> {
+    pub fn renew(&mut self, peer: Peer, renewal: Renewal, date: Time, now: Moment) -> Option<Control> {
         let Renewal { holder, address, council, asked, floor, map, clientele } = renewal;
         if council != self.council || !self.is_granting() {
             return None;
@@ -266,6 +267,7 @@ impl Leases {
             at_broker: Duration::ZERO,
             floor: granted,
             cleared: self.clear(now),
+            date: Since(date),
         }))
     }
 

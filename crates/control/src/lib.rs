@@ -47,6 +47,7 @@ pub use admission::outlasts_an_old_disk;
 pub use agent::{Agent, AgentConfig, Equip, Launch, Launched, Launcher, Processes, Processors};
 pub use controller::Controller;
 pub use deletions::{check_deploy as check_against_deletions, dropped_families};
+pub use edit_queue::OVERTAKEN;
 pub use edits::{NO_GROWTH_YET, SETTINGS_CHANGED, apply, change_folder, code_id, found, join};
 pub use history_check::HistoryCheck;
 pub use map_copy::{MapCopy, keeper_of};

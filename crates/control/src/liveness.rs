@@ -14,7 +14,7 @@ use hence_wire::message::admin::RoleStatus;
 use hence_wire::message::control::{Detail, Heartbeat};
 use hence_wire::{Moment, Peer};
 
-use crate::clocks::{Clocks, Reading};
+use crate::clocks::{self, Clocks, Reading};
 use crate::guests::Guests;
 use crate::placement::{StoreReport, Stores};
 
@@ -319,11 +319,11 @@ impl Liveness {
 
     /// The clocks of the machines that keep the date, going only by heartbeats that are known to have been sent lately.
     pub fn clocks(&self, map: &Map, now: Moment) -> Clocks {
-        let mut machines = BTreeMap::new();
+        let (mut machines, machine_of) = (BTreeMap::new(), clocks::machines_of(map));
         for (&id, node) in &map.nodes {
             for &role in node.roles.keys().filter(|&&it| it.keeps_the_date() && self.has_a_vote(id, it, now))
             {
-                let first: &mut Option<Reading> = machines.entry((node.ip(), &node.zone)).or_default();
+                let first: &mut Option<Reading> = machines.entry(machine_of(node)).or_default();
                 // A node that is new to a machine knows less than one that has counted there.
                 if first.as_ref().is_none_or(|it| !matches!(it.proof, Proof::Counted(_))) {
                     let reading = self.node_roles.get(&(role, id)).and_then(|it| it.clocks(&node.name, now));

@@ -7,6 +7,9 @@
 //! date that it heard, for as long as its machine stays booted, and a controller that starts takes the median of those counts. If
 //! there are none, most machines must vouch for their wall clocks, or an operator must.
 //!
+//! **A new or restored cluster is given no date until it has been founded.** Cluster time never goes back, so a date that was given
+//! while the first few machines were alone could not be taken back once the rest had outvoted them.
+//!
 //! The counts also keep the controllers together. Roles go by the median of the controllers' dates, so a controller that has
 //! missed an operator's word, or whose machine has been paused, finds that the counts have left it behind, and joins them.
 
@@ -35,11 +38,27 @@ pub struct Timekeeper {
     walls: Option<DateBounds>,
     read_at: Moment,
     ignores_counts_until: Moment,
+    basis: Basis,
+}
+
+/// What the date rests on.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Basis {
+    /// The wall clocks of the machines that have joined a new cluster so far. Each reading replaces it, and no node is told.
+    FirstMachines,
+    #[default]
+    Clocks,
+    Operator,
 }
 
 impl Timekeeper {
     pub fn date(&self, now: Moment) -> Option<Time> {
         self.date.map(|date| date.at(now))
+    }
+
+    /// The date, once nodes may go by it.
+    pub fn given_date(&self, now: Moment) -> Option<Time> {
+        self.date(now).filter(|_| self.basis != Basis::FirstMachines)
     }
 
     /// Where the median of the wall clocks lies.
@@ -48,24 +67,40 @@ impl Timekeeper {
     }
 
     pub fn is_due(&self, now: Moment) -> bool {
-        self.date.is_none() || self.walls.is_none() || now >= self.read_at + READ_EVERY
+        self.given_date(now).is_none() || self.walls.is_none() || now >= self.read_at + READ_EVERY
     }
 
-    /// Takes a new reading of the clocks. A cluster that `is_new` has no time of its own to keep to.
-    pub fn read(&mut self, clocks: Clocks, is_new: bool, io: &dyn Io) {
+    /// Takes a new reading of the clocks. A cluster that `is_new` has no time of its own to keep to. All ledgers have `closed` that time.
+    pub fn read(&mut self, clocks: Clocks, is_new: bool, closed: Time, io: &dyn Io) {
         let now = io.now();
         (self.walls, self.clocks, self.read_at) = (clocks.walls(), clocks, now);
+        let is_first = is_new || self.basis == Basis::FirstMachines;
+        if is_first {
+            (self.date, self.basis) = (None, Basis::FirstMachines);
+        }
         let Some(walls) = self.walls else { return };
-        let date = match self.counted(now).filter(|_| !is_new) {
-            Some(counted) if !agree(walls.nearest(counted), counted) && rules::holds(911) => Some(counted),
-            Some(counted) => Some(refine(walls.nearest(counted), walls, io)),
+        let date = match self.counted(now).filter(|_| !is_first) {
+            Some(counted) => Some(self.follow(walls, counted, closed, io)),
             None => {
                 let is_proven =
-                    |&date: &Time| is_new || self.clocks.most_vouch_for(date) || !rules::holds(912);
+                    |&date: &Time| is_first || self.clocks.most_vouch_for(date) || !rules::holds(912);
                 self.agreed_walls(now).filter(is_proven).map(|date| refine(date, walls, io))
             }
         };
         self.date = date.filter(|&it| it < MAX_DATE).map(|time| Mark { time, moment: now }).or(self.date);
+        if is_first && !is_new && self.date.is_some() {
+            self.basis = Basis::Clocks;
+        }
+    }
+
+    /// Returns the date, which has been `counted` on, after it has followed the `walls` as far as it may.
+    fn follow(&self, walls: DateBounds, counted: Time, closed: Time, io: &dyn Io) -> Time {
+        // Clocks that were slow when the cluster started have left the date behind cluster time. When they are mended it can
+        // come that far with them, which makes nothing due.
+        let may_catch_up = self.basis != Basis::Operator && !agree(walls.nearest(counted), counted);
+        let date = if may_catch_up { counted.max(closed.min(walls.nearest(counted))) } else { counted };
+        let nearest = walls.nearest(date);
+        if agree(nearest, date) || !rules::holds(911) { refine(nearest, walls, io) } else { date }
     }
 
     /// The date by elapsed time alone.
@@ -92,6 +127,9 @@ impl Timekeeper {
         }
         tracing::info!("an operator has accepted the wall clocks");
         (self.date, self.ignores_counts_until) = (Some(Mark { time, moment: now }), now + SPREADS_WITHIN);
+        if self.basis != Basis::FirstMachines {
+            self.basis = Basis::Operator;
+        }
         Ok(())
     }
 

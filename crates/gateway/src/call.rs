@@ -55,8 +55,19 @@ pub struct Call<Part> {
     pub unless: Option<Part>,
     /// It names no function, and its arguments list the queries to watch.
     pub is_batch: bool,
-    /// It is a request for a route, whose arguments the gateway has made.
-    pub is_route: bool,
+    /// Present if it is a request for a route, whose arguments the gateway has made.
+    pub route: Option<Routed<Part>>,
+}
+
+/// What a route was found by. The HTTP worker that found it has no lease, so its map may be old.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Routed<Part> {
+    pub host: Part,
+    pub method: Part,
+    pub path: Part,
+    pub map_version: u64,
+    /// Whether the route left `Authorization` to its own code.
+    pub is_unchecked: bool,
 }
 
 impl<Part> Call<Part> {
@@ -80,7 +91,13 @@ impl<Part> Call<Part> {
             wait: self.wait.as_ref().map(&mut convert),
             unless: self.unless.as_ref().map(&mut convert),
             is_batch: self.is_batch,
-            is_route: self.is_route,
+            route: self.route.as_ref().map(|route| Routed {
+                host: convert(&route.host),
+                method: convert(&route.method),
+                path: convert(&route.path),
+                map_version: route.map_version,
+                is_unchecked: route.is_unchecked,
+            }),
         }
     }
 }
@@ -193,9 +210,12 @@ impl Directory {
         date: Time,
         nonce: impl FnOnce() -> u128,
     ) -> Result<(Request, hence_causal::Reached), Problem> {
+        if call.route.is_some_and(|route| !self.keys.still_lead_to(route, call.app, call.function)) {
+            return Err(Problem::Unavailable);
+        }
         let (name, app, credential) = self.authenticate(call, Some(call.function))?;
         let caller = credential.caller(call.user, date)?;
-        if call.is_route != route::parts(call.function).is_some() {
+        if call.route.is_some() != route::parts(call.function).is_some() {
             return Err(Problem::NoSuchFunction);
         }
         // A retry gets its outcome even if its function has gone since.

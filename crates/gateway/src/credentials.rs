@@ -10,7 +10,8 @@ use hence_wire::auth::{Access, Auth, Caller, User};
 use hence_wire::map::Map;
 
 use crate::Problem;
-use crate::http::Sites;
+use crate::call::Routed;
+use crate::http::{Found, Sites};
 
 /// What a call's `Authorization` has been found to be.
 pub(crate) enum Credential<'a> {
@@ -108,6 +109,15 @@ impl Keys {
         let Some(name) = function else { return functions.values().any(|it| it.access == Access::Anyone) };
         let access = functions.get(name).map(|it| it.access).or(retired.get(name).map(|it| it.access));
         matches!(access, Some(Access::Anyone | Access::Unchecked))
+    }
+
+    /// Whether a request that has been routed to this `function`, perhaps by another map, would be routed alike by this one.
+    pub fn still_lead_to(&self, route: Routed<&str>, app: &str, function: &str) -> bool {
+        let Routed { host, method, path, map_version, is_unchecked } = route;
+        let is_same = |found: Found| (found.app.as_str(), found.function.as_str()) == (app, function);
+        map_version == self.map_version()
+            || (self.sites.find(host, method, path).is_some_and(|found| found.is_ok_and(is_same))
+                && self.is_unchecked(app, function) == is_unchecked)
     }
 
     /// Whether a route leaves `Authorization` to its own code.

@@ -14,7 +14,8 @@
 //! renews so often that barriers need no rounds. While brokers are slow, it tops its lease up from the controllers.
 //!
 //! A majority must be of one *term*: its controllers agree on which process each of them is. Otherwise a controller and
-//! its clone could be the shared member of two majorities that do not meet.
+//! its clone could be the shared member of two majorities that do not meet. For the same reason a process counts once, even if it answers at
+//! two controllers' addresses, as when a floating address has moved to its machine.
 //!
 //! Nothing here trusts two clocks to agree, only that they run at about the same rate. A hypervisor may stop the monotonic
 //! clock along with its machine, so **a lease ends as soon as either that or the wall clock says so**. It may stop both,
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use hence_causal::Time;
 use hence_follow::Uplink;
+use hence_wire::level::Since;
 use hence_wire::map::{Map, Role};
 use hence_wire::message::brokerage::Standing;
 use hence_wire::message::control::{Control, Grant, Renewal};
@@ -75,8 +77,12 @@ struct Granted {
     /// When the latest renewal that it has granted was sent.
     since: Moment,
     cleared: Time,
+    /// The date that its last grant gave, less this machine's monotonic clock when that came.
+    origin: Time,
     /// Until then it expects another round.
     in_rounds_until: Moment,
+    /// Whether the process at this address counts at another already.
+    is_double: bool,
 }
 
 impl Granted {
@@ -111,10 +117,11 @@ pub struct Leases {
     next_renewal: Moment,
     floor: Time,
     lease: Lease,
-    /// The three of these that a majority has granted.
+    /// The four of these that a majority has granted.
     until: End,
     since: Moment,
     cleared: Time,
+    origin: Time,
 }
 
 impl Leases {
@@ -191,11 +198,19 @@ impl Leases {
             at_broker,
             floor,
             cleared,
+            date: Since(date),
         } = grant;
         let length = length - length / SLACK;
+        let is_its_process =
+            |other: &Granted| other.longest.is_some_and(|(_, end)| end.clock == reading.clock);
+        let is_double = self.controllers.iter().any(|(&at, other)| at != from && is_its_process(other));
         let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
             return;
         };
+        granted.is_double = is_double;
+        if is_double {
+            return;
+        }
         if hence_causal::rules::holds(15) {
             self.floor = self.floor.max(floor);
         }
@@ -223,11 +238,13 @@ impl Leases {
             granted.since = granted.since.max(start);
         }
         granted.cleared = granted.cleared.max(cleared);
+        granted.origin = date - now.since(Moment(0));
         self.report_change(now);
         let until = self.by_majority(from, |granted| granted.until);
         if until >= self.until {
             self.until = until;
             self.lease = self.lease_in(term);
+            self.origin = self.by_majority(from, |granted| granted.origin);
         }
         self.since = self.since.max(self.by_majority(from, |granted| granted.since));
         self.cleared = self.cleared.max(self.by_majority(from, |granted| granted.cleared));
@@ -285,7 +302,9 @@ impl Leases {
 
     /// Takes a controller's word that it has cleared a time.
     pub fn hear_cleared(&mut self, from: Address, council: u64, term: u64, time: Time) {
-        let Some(granted) = self.controllers.get_mut(&from).filter(|_| council == self.council) else {
+        let Some(granted) =
+            self.controllers.get_mut(&from).filter(|it| council == self.council && !it.is_double)
+        else {
             return;
         };
         granted.enter(term);
@@ -309,6 +328,11 @@ impl Leases {
     pub fn floor(&self, now: Moment) -> Option<Time> {
         (now < self.until.moment || !hence_causal::rules::holds(hence_causal::rules::CAUSALITY))
             .then_some(self.floor)
+    }
+
+    /// A date that has come, by the grants that the lease rests on. Zero if they gave none.
+    pub fn date(&self, now: Moment) -> Time {
+        if self.origin == Time::ZERO { Time::ZERO } else { self.origin + now.since(Moment(0)) }
     }
 
     pub fn latest(&self) -> &Lease {

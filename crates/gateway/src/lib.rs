@@ -40,11 +40,12 @@ mod routing;
 mod secrets;
 mod sends;
 mod stutter;
+mod terms;
 mod trace;
 mod window;
 mod witness;
 
-pub use call::{Call, Response, Served, Ticket};
+pub use call::{Call, Response, Routed, Served, Ticket};
 pub use credentials::internal_key;
 pub use departure::Exit;
 pub use functions::SharedUsage;

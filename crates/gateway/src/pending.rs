@@ -51,6 +51,8 @@ pub struct Job {
     pub held_back: Duration,
     /// Since when it may have been waiting, in a socket too.
     pub waiting_since: Moment,
+    /// The cluster time of that, as the gateway knew it when the request started.
+    pub came: Time,
     /// Present if this gateway has refused the call before.
     pub seniority: Option<Seniority>,
     pub deadline: Moment,
@@ -77,6 +79,7 @@ impl Job {
             arrived,
             held_back: Duration::ZERO,
             waiting_since: arrived,
+            came: Time::ZERO,
             seniority: None,
             check: CheckId::default(),
             map: None,
@@ -84,9 +87,10 @@ impl Job {
     }
 
     /// Notes when a client's call came (rule 85), by counting back from a cluster time that has come by `now`.
+    /// The count leaves out any pause that this machine's clock has missed, so it may only make the call older than it was known to be.
     pub fn date_from(&mut self, time: Time, now: Moment) {
         if let Some(IdempotencyKey::Client { sent, .. }) = &mut self.request.key {
-            *sent = time - now.since(self.waiting_since);
+            *sent = self.came.min(time - now.since(self.waiting_since));
         }
     }
 

@@ -3,10 +3,10 @@ use hence_control::{Controller, code_id};
 use hence_follow::Uplink;
 use hence_registry::{Registry, Request, Response};
 use hence_wire::map::{AppKey, Function, Manifest, Node, Role};
-use hence_wire::message::admin::{Command, Declined, Edit, Reply, Ticket};
+use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply, Ticket};
 use hence_wire::message::control::{Amendment, Control};
 use hence_wire::message::invoke::{Bundle, Invoke};
-use hence_wire::{Message, Moment, Peer, Settings};
+use hence_wire::{Machine, Message, Moment, Peer, Settings};
 
 use crate::cluster::{Cluster, deploy, ms, node};
 use crate::stand_ins::Listener;
@@ -215,6 +215,55 @@ fn an_edit_that_comes_late_or_again_does_not_undo_a_later_one() {
     }
     let again = Ticket { after: first.after, ..ticket(&mut cluster, 0, first.id) };
     assert!(send(&mut cluster, &add, again).is_err() && keys(&cluster) == 0, "a try after it was forgotten");
+}
+
+/// The first edit lies in the paused controller's socket, or in its queue.
+#[test]
+fn rule_84_an_edit_that_has_sat_out_an_unseen_pause_does_not_undo_a_later_one() {
+    for has_arrived in [false, true] {
+        let mut cluster = Cluster::start();
+        cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+        let (paused, given_up) = (cluster.controllers[0], ticket(&mut cluster, 0, 1));
+        let command = Box::new(Command::EditOnce(deploy("old", Manifest::default()), given_up));
+        let ask = Admin::Ask { id: 1, command };
+        if has_arrived {
+            cluster.world.drive(cluster.controller(0), |controller: &mut Controller, io| {
+                controller.receive(Peer::Caller(u64::MAX), ask.clone().into(), io)
+            });
+        }
+        cluster.world.pause(paused);
+        if !has_arrived {
+            let first = cluster.world.add_probe("first command");
+            cluster.world.send(first, Peer::At(cluster.controller(0)), ask);
+        }
+        cluster.world.run_for(ms(40_000));
+
+        let later = Command::EditOnce(deploy("new", Manifest::default()), ticket(&mut cluster, 1, 2));
+        cluster.command(cluster.controller(1), later).unwrap();
+        let code = cluster.registry.map().apps["app"].code;
+        cluster.world.resume_unaware(paused);
+        cluster.world.run_for(ms(10_000));
+        assert_eq!(cluster.registry.map().apps["app"].code, code, "{has_arrived}");
+    }
+}
+
+#[test]
+fn edits_that_were_sent_together_to_one_controller_are_all_made_at_the_first_try() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+    let tickets = Vec::from_iter((0..10).map(|id| ticket(&mut cluster, 0, id)));
+    for ticket in tickets {
+        let key =
+            AppKey { label: ticket.id.to_string().into(), hash: [ticket.id as u8; 32], made: Time::ZERO };
+        let command = Box::new(Command::EditOnce(Edit::AddKey { app: "app".into(), key }, ticket));
+        cluster.world.send(
+            cluster.client,
+            Peer::At(cluster.controller(0)),
+            Admin::Ask { id: ticket.id, command },
+        );
+    }
+    cluster.world.run_for(ms(2000));
+    assert_eq!(cluster.registry.map().apps["app"].keys.len(), 10);
 }
 
 /// Holds its first swap up for a minute, as if the controller had frozen just after drafting it.

@@ -4,6 +4,7 @@ mod admissions;
 mod cluster;
 mod commands;
 mod copies;
+mod dates;
 mod deploys;
 mod fleet;
 mod imports;

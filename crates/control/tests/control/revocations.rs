@@ -1,8 +1,8 @@
-//! A command that revokes anything is done only once no gateway has a lease under the map before it.
+//! A command that changes which calls are served is done only once no gateway has a lease under the map before it.
 
 use std::collections::BTreeMap;
 
-use hence_wire::map::Map;
+use hence_wire::map::{AppKey, Map};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::{Io, Machine, Message, Moment, Peer};
@@ -42,6 +42,18 @@ impl Machine for Unlisted {
 
 #[test]
 fn a_revocation_outlasts_the_lease_of_a_gateway_that_lacks_it() {
+    outlasts_the_lease_of_a_gateway_that_lacks_it(&Edit::PauseJobs { app: "app".into(), paused: true });
+}
+
+/// That gateway would give them a final 401 or 404, or serve a path that the deploy has closed.
+#[test]
+fn a_new_key_or_deploy_outlasts_the_lease_of_a_gateway_that_lacks_it() {
+    let key = AppKey { label: "new".into(), hash: [1; 32], made: Default::default() };
+    outlasts_the_lease_of_a_gateway_that_lacks_it(&Edit::AddKey { app: "app".into(), key });
+    outlasts_the_lease_of_a_gateway_that_lacks_it(&deploy("other code", Default::default()));
+}
+
+fn outlasts_the_lease_of_a_gateway_that_lacks_it(edit: &Edit) {
     for reached in [&[][..], &[1, 2], &[0, 1, 2]] {
         let mut cluster = Cluster::start();
         cluster.edit(0, deploy("code", Default::default())).unwrap();
@@ -62,7 +74,7 @@ fn a_revocation_outlasts_the_lease_of_a_gateway_that_lacks_it() {
         cluster.world.drive(host.address(1), |it: &mut Unlisted, _| {
             it.controllers = reached.iter().map(|&index| all[index]).collect()
         });
-        cluster.edit(0, Edit::PauseJobs { app: "app".into(), paused: true }).unwrap();
+        cluster.edit(0, edit.clone()).unwrap();
         for _ in 0..30 {
             assert_eq!(
                 cluster.world.drive(host.address(1), has_a_lease),

@@ -12,7 +12,7 @@ use super::response::Reply;
 use super::routes::{Found, key_of_stranger};
 use super::source::{reading, source};
 use crate::credentials::{self, Credential, Keys};
-use crate::{Call, Problem, Ticket};
+use crate::{Call, Problem, Routed, Ticket};
 
 /// A ticket is a serial number, then the number of its worker, and then its connection's slot there.
 pub const SLOT_BITS: u32 = 17;
@@ -117,7 +117,10 @@ impl Calls<'_> {
     ) -> Option<Result<T, Stranger>> {
         let keys = (!request.path.starts_with("/v1/apps/")).then(|| self.inbox.keys())?;
         let is_own = request.path == "/health" && matches!(request.method, "GET" | "HEAD" | "OPTIONS");
-        let found = keys.sites.find(request).or((!is_own).then_some(Err(Problem::NoSuchPath)))?;
+        let found = keys
+            .sites
+            .find(request.host, request.method, request.path)
+            .or((!is_own).then_some(Err(Problem::NoSuchPath)))?;
         let found = found.map_err(|problem| Stranger { map_version: keys.map_version(), problem });
         Some(found.and_then(|found| {
             if !keys.is_unchecked(found.app, found.function) {
@@ -138,7 +141,13 @@ impl Calls<'_> {
         let call = Call {
             app: found.app.as_str(),
             function: found.function,
-            is_route: true,
+            route: Some(Routed {
+                host: request.host,
+                method: request.method,
+                path: request.path,
+                map_version: keys.map_version(),
+                is_unchecked: !is_checked,
+            }),
             user,
             arguments,
             session: session.as_deref(),

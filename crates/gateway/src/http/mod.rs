@@ -36,7 +36,8 @@ use calls::{MAX_WORKERS, worker_of};
 pub(crate) use calls::{ticket_of_live_run, ticket_of_no_worker};
 use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request, Stranger};
 pub(crate) use response::Reply;
-pub(crate) use routes::Sites;
+pub(crate) use routes::{Found, Sites};
+pub(crate) use waits::CATCHING_UP;
 use worker::Worker;
 
 const MEASURE_LOAD_EVERY: Duration = Duration::from_secs(1);

@@ -62,14 +62,14 @@ impl Sites {
     }
 
     /// `None` if the request is for the gateway itself. Calls and health checks work at every host.
-    pub fn find(&self, request: &Request) -> Option<Result<Found<'_>, Problem>> {
-        let host = request.host.rsplit_once(':').map_or(request.host, |(host, _port)| host);
+    pub fn find(&self, host: &str, method: &str, path: &str) -> Option<Result<Found<'_>, Problem>> {
+        let host = host.rsplit_once(':').map_or(host, |(host, _port)| host);
         let app = self.apps_by_host.get(&Text::from(host.trim_end_matches('.')).to_ascii_lowercase())?;
         let routes = &self.routes_by_app[app];
-        let Some(path) = normalize(request.path) else {
+        let Some(path) = normalize(path) else {
             return Some(Err(Problem::BadRequest("the path is not UTF-8")));
         };
-        if let Some(found) = routes.find(request.method, &path) {
+        if let Some(found) = routes.find(method, &path) {
             let params = found.params.iter().map(|(name, value)| (name, unescape(value).into())).collect();
             return Some(Ok(Found { app, function: found.value, params }));
         }

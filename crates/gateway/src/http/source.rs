@@ -23,7 +23,7 @@ pub fn source(peer: IpAddr, forwarded_for: Option<&str>, proxies: &[IpNet]) -> I
     }
 }
 
-/// Reads `Hence-Balancer-Clock`: a number that names the balancer's process, a space, and its clock in microseconds.
+/// Reads `Hence-Balancer-Clock`: a number that names the balancer's process, a space, and its monotonic clock in microseconds.
 pub fn reading(header: &str) -> Option<Reading> {
     let (clock, shows) = header.split_once(' ')?;
     Some(Reading { clock: clock.parse().ok()?, shows: Moment(shows.parse().ok()?) })

@@ -6,7 +6,7 @@ use hence_wire::Moment;
 use hence_wire::message::invoke::UNNOTICED_WAIT;
 
 /// What has piled up in a pause, in sockets at either end and in the listener's queue, takes some time to read.
-const CATCHING_UP: Duration = Duration::from_secs(3);
+pub const CATCHING_UP: Duration = Duration::from_secs(3);
 
 /// Notices when a worker has not been running, wherever in a turn it stopped, or one connection has not been read.
 #[derive(Default)]

@@ -15,13 +15,14 @@
 //!
 //! Spare CPU buys latency: as its machine gets busy, a gateway makes fewer checks, and more requests share each.
 //!
-//! A request needs no check if a trusted load balancer has put its own clock's reading on it, or if all the controllers
+//! A request needs no check if a trusted load balancer has put its monotonic clock's reading on it, or if all the controllers
 //! are on this machine, as a pause then stops their count of the lease too.
 
 mod clock;
 mod peers;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_millis(2000);
 const MAX_UNANSWERED: usize = 16;
 const MAX_FAILED: usize = 1024;
 const MAX_BALANCERS: usize = 1024;
+/// A balancer's clock that shows more than twenty years is a wall clock. A step back of that would hide a pause, so it confirms nothing.
+const MAX_UPTIME: Duration = Duration::from_secs(20 * 365 * 86_400);
 
 /// The number of a check. The default is for a request that needs none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,7 +106,8 @@ pub struct Probes {
     extra_gap: Duration,
     next_close: Moment,
     peers: Vec<Peer>,
-    balancers: Table<u64, OtherClock>,
+    /// By address and name, as two balancers may have drawn the same name.
+    balancers: Table<(IpAddr, u64), OtherClock>,
     listed_gateways: usize,
     guest_gateways: usize,
     /// Oldest first. Only the last can be open.
@@ -148,9 +152,9 @@ impl Probes {
         self.next_reading_of_all = Moment(0);
     }
 
-    /// Returns the check for a request that has arrived under `lease`. `dated` is a trusted balancer's reading on it.
-    pub fn join(&mut self, lease: &Lease, dated: Option<Reading>, now: Moment) -> CheckId {
-        if !self.are_needed || dated.is_some_and(|reading| self.balancer_confirms(reading, lease, now)) {
+    /// Returns the check for a request that has arrived under `lease`. `dated` has a trusted balancer's address, and its reading.
+    pub fn join(&mut self, lease: &Lease, dated: Option<(IpAddr, Reading)>, now: Moment) -> CheckId {
+        if !self.are_needed || dated.is_some_and(|dated| self.balancer_confirms(dated, lease, now)) {
             return CheckId::default();
         }
         // While nothing is answered a check stays open for long, and its lease must not run out under newcomers.
@@ -175,11 +179,14 @@ impl Probes {
         self.last
     }
 
-    fn balancer_confirms(&mut self, reading: Reading, lease: &Lease, now: Moment) -> bool {
+    fn balancer_confirms(&mut self, (from, reading): (IpAddr, Reading), lease: &Lease, now: Moment) -> bool {
+        if reading.shows.since(Moment(0)) > MAX_UPTIME {
+            return false;
+        }
         if self.balancers.len() > MAX_BALANCERS {
             self.balancers.clear();
         }
-        let clock = self.balancers.entry(reading.clock).or_default();
+        let clock = self.balancers.entry((from, reading.clock)).or_default();
         clock.note(reading, lease, now);
         clock.end_of(lease).is_some_and(|end| reading.is_before(end))
     }

@@ -165,20 +165,9 @@ fn a_gateway_without_a_lease_refuses_nothing_for_good_on_the_word_of_its_map() {
     }
 }
 
-/// Only commands that revoke something wait for the leases of gateways that are cut off.
 #[test]
 fn a_gateway_that_is_cut_off_from_all_does_not_refuse_a_new_key() {
-    call_with_a_new_key_after_a_cut(Rig::new(1, Duration::ZERO));
-}
-
-/// Its peers confirm that its lease is running, which says nothing of new keys.
-#[test]
-#[should_panic(expected = "a key of the present map is refused")]
-fn known_issue_a_gateway_that_has_just_been_cut_off_from_controllers_alone_refuses_a_new_key() {
-    call_with_a_new_key_after_a_cut(crate::probes::rig_with_peers(&[true, true]).0);
-}
-
-fn call_with_a_new_key_after_a_cut(mut rig: Rig) {
+    let mut rig = Rig::new(1, Duration::ZERO);
     let keys = std::cell::RefCell::new(Default::default());
     rig.set(&[0, 1, 2], |controller| {
         keys.replace(std::mem::take(&mut controller.map.apps.get_mut("app").unwrap().keys));

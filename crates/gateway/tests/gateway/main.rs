@@ -20,3 +20,4 @@ mod seniority;
 mod stand_ins;
 mod starts;
 mod stutter;
+mod terms;

@@ -173,3 +173,36 @@ fn a_balancers_clock_shows_an_unseen_pause() {
     rig.run(3000);
     assert!(rig.calls[first..].iter().all(|call| call.status == Some(503)));
 }
+
+#[test]
+fn a_balancer_is_not_timed_by_the_clock_of_another_that_has_its_name() {
+    const SLOWER: [u8; 4] = [192, 0, 2, 2];
+    let mut rig = rig_behind_balancer();
+    let both = [BALANCER.into(), SLOWER.into()];
+    rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gateway.trust_balancers(&both));
+    let before_the_pause = dated(&rig, "echo", SLOWER);
+    pause_unseen(&mut rig, &[]);
+    let ticket = rig.send(before_the_pause);
+    rig.run(3000);
+    assert_eq!(rig.calls[ticket].status, Some(503));
+}
+
+/// It steps back by the length of the pause.
+#[test]
+fn a_balancers_wall_clock_confirms_nothing() {
+    let by_wall = |rig: &Rig| {
+        let reading = Reading { clock: 7, shows: Moment((hence_simnet::GENESIS + rig.world.now()).0) };
+        Call { dated: Some((BALANCER.into(), reading)), ..call("echo", None) }
+    };
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.world.drive(rig.gateway, |gateway: &mut Gateway, _| gateway.trust_balancers(&[BALANCER.into()]));
+    for _ in 0..10 {
+        rig.send(by_wall(&rig));
+        rig.run(100);
+    }
+    let stepped_back = by_wall(&rig);
+    pause_unseen(&mut rig, &[]);
+    let ticket = rig.send(stepped_back);
+    rig.run(3000);
+    assert_eq!(rig.calls[ticket].status, Some(503));
+}

@@ -6,6 +6,7 @@ use hence_causal::Time;
 use hence_wire::auth::Access;
 use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::guest::GuestSample;
+use hence_wire::level::Since;
 use hence_wire::map::{App, AppKey, CodeId, Function, Manifest, Map, Node, Role, Scale};
 use hence_wire::message::control::{Control, Demand, Grant, Pulse, Renewal};
 use hence_wire::message::floors::{FloorReport, Floors};
@@ -90,6 +91,7 @@ pub struct Controller {
     pub map: Map,
     pub withholds_map: bool,
     pub withholds_date: bool,
+    pub withholds_pulses: bool,
     pub peers: Vec<Neighbour>,
     pub term: u64,
     pub least: hence_wire::ballot::Edition,
@@ -104,6 +106,8 @@ pub struct Controller {
     pub gateway: Option<Peer>,
     pub reports: Vec<Vec<FloorReport>>,
     pub awaited: Option<(Peer, Time)>,
+    /// What names its clock, once it has granted a lease.
+    pub process: Option<u64>,
 }
 
 impl Controller {
@@ -113,6 +117,7 @@ impl Controller {
             map,
             withholds_map: false,
             withholds_date: false,
+            withholds_pulses: false,
             peers: Vec::new(),
             term: 0,
             least: Default::default(),
@@ -125,6 +130,7 @@ impl Controller {
             gateway: None,
             reports: Vec::new(),
             awaited: None,
+            process: None,
         }
     }
 }
@@ -142,7 +148,9 @@ impl Machine for Controller {
                 let guests = Some(GuestSample { peers: self.peers.clone(), ..GuestSample::default() });
                 let pulse =
                     Pulse { date: wall, guests, asked: heartbeat.sent, is_invited: true, ..Pulse::default() };
-                io.send(from, Control::Pulse(pulse).into());
+                if !self.withholds_pulses {
+                    io.send(from, Control::Pulse(pulse).into());
+                }
                 for (&app, executors) in &self.rosters {
                     let roster = Roster {
                         app: app.into(),
@@ -157,13 +165,14 @@ impl Machine for Controller {
                 self.gateway = Some(from);
                 // No real controller clears a time above the floor that it grants (rule 15).
                 let floor = self.floor.max(self.cleared);
-                let map_version = self.map.version;
+                let (map_version, clock) =
+                    (self.map.version, *self.process.get_or_insert_with(|| io.random()));
                 let (term, era) = (self.term, self.map.ballot.era);
                 io.send(
                     from,
                     Control::Grant(Grant {
                         length: self.map.settings.lease,
-                        reading: Reading { clock: 0, shows: io.now() },
+                        reading: Reading { clock, shows: io.now() },
                         at_broker: Duration::ZERO,
                         council,
                         term,
@@ -173,6 +182,7 @@ impl Machine for Controller {
                         asked,
                         floor,
                         cleared: self.cleared,
+                        date: Since(if self.withholds_date { Time::ZERO } else { io.wall() }),
                     })
                     .into(),
                 );

@@ -114,6 +114,12 @@ impl Cluster {
             if began.elapsed() > time_for(&edit, &status.map.settings) {
                 bail!("{OUTCOME_UNKNOWN} ({error:#}); see `hence status`, then try again");
             }
+            if matches!(error.downcast_ref(), Some(Declined::NotNow(why)) if why == hence_control::OVERTAKEN)
+            {
+                // That controller has found that no try had been carried out by then.
+                first_version = Some(after.max(status.map.version));
+                continue;
+            }
             attempt += 1;
             std::thread::sleep(Duration::from_millis(100));
         }
@@ -196,9 +202,9 @@ impl Cluster {
     }
 }
 
-/// How long to go on trying an edit. A revocation may have to outwait a gateway's lease first (rule 266).
+/// How long to go on trying an edit. It may have to outwait a gateway's lease first (rule 266).
 pub(super) fn time_for(edit: &Edit, settings: &Settings) -> Duration {
-    if edit.revokes() { GIVE_UP + 2 * settings.lease } else { GIVE_UP }
+    if edit.decides_calls() { GIVE_UP + 2 * settings.lease } else { GIVE_UP }
 }
 
 /// One command to one node. A refusal is a [`Declined`].

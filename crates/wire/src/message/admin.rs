@@ -195,7 +195,7 @@ pub enum Edit {
 }
 
 impl Edit {
-    /// Whether it withdraws a key, a secret or leave to start jobs. It is then done only once no gateway can use that (rule 266).
+    /// Whether it withdraws a key, a secret or leave to start jobs (rule 266).
     pub fn revokes(&self) -> bool {
         matches!(
             self,
@@ -209,6 +209,12 @@ impl Edit {
                 | Edit::Host { .. }
                 | Edit::PauseJobs { paused: true, .. }
         )
+    }
+
+    /// Whether a gateway that lacked it could serve a call that it should refuse, or give a final refusal to one that it should serve.
+    /// It is then done only once every gateway that may hold a lease has it.
+    pub fn decides_calls(&self) -> bool {
+        self.revokes() || matches!(self, Edit::AddKey { .. } | Edit::Deploy { .. } | Edit::Rollback { .. })
     }
 }
 

@@ -14,6 +14,7 @@ use super::publish::{KeptEnds, LastSaved};
 use crate::ballot::{Edition, Rank};
 use crate::clock::{DateBounds, Proof};
 use crate::guest::{GuestSample, Introduction};
+use crate::level::Since;
 use crate::map::{Epoch, Map, NodeId, Role};
 use crate::{Moment, Room, Space};
 
@@ -128,6 +129,8 @@ pub struct Grant {
     pub at_broker: Duration,
     pub floor: Time,
     pub cleared: Time,
+    /// The [date](crate::clock) as it granted this, or zero. The gateway's own count of that may have missed a pause.
+    pub date: Since<2, Time>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
