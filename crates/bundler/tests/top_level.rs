@@ -109,6 +109,21 @@ fn a_package_changes_what_it_made_for_the_app_only_if_its_entry_says_so() {
 }
 
 #[test]
+fn a_file_that_a_call_requires_sets_itself_up_and_is_then_fixed() {
+    let call = |file: &str, step: &str| {
+        let index = "import { query } from 'hence'; import late from './late.cjs'; export const main = query(() => late())";
+        let late = format!("module.exports = () => {{ const it = require('./a.cjs'); {step} }}");
+        let files = [("index.ts", index), ("late.cjs", &late), ("a.cjs", file), ("b.cjs", "exports.b = {}")];
+        App::load(&bundle(&files).unwrap(), Default::default()).call("main", "{}")
+    };
+    let file = "let n = 0; function f() {} f.a = 1; exports.next = () => ++n; Promise.resolve().then(() => exports.state = { n })";
+    assert_eq!(call(file, "return it.state"), r#"{"n":0}"#);
+    for step in ["it.state.n++", "it.next(); require('./b.cjs')", "it.n = 1"] {
+        assert!(call(file, step).contains("which is fixed"), "{step}");
+    }
+}
+
+#[test]
 fn a_list_that_is_malformed_or_would_repeat_ids_fails_the_deploy() {
     for list in
         [r#""sums""#, r#"[""]"#, r#"["lodash"]"#, r#"["bson"]"#, r#"["bson +instances"]"#, r#"["sums +all"]"#]
@@ -153,23 +168,41 @@ const ID_MAKERS: [&str; 9] = [
     "uuidv7",
 ];
 
-/// What a line of `calls.txt` answers to 50 calls, or the error of the first that fails.
-fn sample_calls([name, top_level, call]: [&str; 3], allowed: &[String]) -> Result<Vec<String>, String> {
+/// What a line of `calls.txt` answers to 50 calls, or the error of the first that fails. Whether it fails must be the same
+/// if the call imports its file.
+fn sample_calls(line: [&str; 3], allowed: &[String]) -> Result<Vec<String>, String> {
+    let answers = sample_calls_of(line, allowed, "import './sample.js';", 50);
+    let late = sample_calls_of(line, allowed, "", 1);
+    assert_eq!(answers.is_ok(), late.is_ok(), "{line:?}: {late:?}");
+    answers
+}
+
+fn sample_calls_of(
+    [name, top_level, call]: [&str; 3],
+    allowed: &[String],
+    early_import: &str,
+    count: usize,
+) -> Result<Vec<String>, String> {
     let folder = tempfile::tempdir_in(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/popular")).unwrap();
-    let index = format!(
-        r"import {{ query }} from 'hence'; import * as N from '{name}';
+    let sample = format!(
+        r"import * as N from '{name}';
         const M = Reflect.get(N, 'default') ?? N, t = [{top_level}][0];
-        export const main = query(async (ctx, name) => {{
+        export const run = async (name) => {{
           const o = {{ name, a: {{ b: [1] }} }}, s = 'Hello wörld ' + name, h = '<p a=1>x &amp; é<script>1</script></p>';
           const md = '# a\n\n*b* **c** [d](http://e.co) `f` http://g.co\n\n- h\n- i';
           return JSON.stringify({call});
-        }});"
+        }};"
     );
+    let index = format!(
+        "import {{ query }} from 'hence'; {early_import}
+        export const main = query(async (ctx, name) => (await import('./sample.js')).run(name));"
+    );
+    std::fs::write(folder.path().join("sample.js"), sample).unwrap();
     std::fs::write(folder.path().join("index.js"), index).unwrap();
     let config = serde_json::json!({ "hence": { "mayChangeTopLevel": allowed } });
     std::fs::write(folder.path().join("package.json"), config.to_string()).unwrap();
     let mut app = App::load(&hence_bundler::bundle(folder.path()).unwrap().0, Default::default());
-    let answers = (0..50).map(|_| app.call("main", r#""ada""#));
+    let answers = (0..count).map(|_| app.call("main", r#""ada""#));
     answers.map(|answer| if answer.starts_with("threw: ") { Err(answer) } else { Ok(answer) }).collect()
 }
 
@@ -202,9 +235,18 @@ fn popular_packages_need_no_set_up_or_the_line_that_the_error_gives() {
 
 #[test]
 #[ignore = "scripts/survey-packages installs them, and runs this"]
+fn further_uses_of_listed_packages_need_no_set_up() {
+    for line in include_str!("popular/uses.txt").lines().skip(1) {
+        let parts = Vec::from_iter(line.splitn(3, '|')).try_into().unwrap();
+        assert_eq!(sample_calls(parts, &[]).err(), None, "{line}");
+    }
+}
+
+#[test]
+#[ignore = "scripts/survey-packages installs them, and runs this"]
 fn no_counter_of_a_package_that_needs_no_set_up_gives_one_value_twice() {
     let mut repeating = Vec::new();
-    for line in include_str!("popular/counters.txt").lines().skip(1) {
+    for line in include_str!("popular/counters.txt").lines().filter(|line| !line.starts_with('#')) {
         match sample_calls(Vec::from_iter(line.splitn(3, '|')).try_into().unwrap(), &[]) {
             Ok(answers) if std::collections::BTreeSet::from_iter(&answers).len() == answers.len() => {}
             Ok(answers) => repeating.push(format!("{line} gives {} again", answers[0])),

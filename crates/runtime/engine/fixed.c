@@ -1,153 +1,107 @@
 /* A call may not change the top level. Its change would end with it, so a counter there would give every call the same id.
 
-   `drafts.c` brings each first write to `judge`. The call fails unless the code that wrote is trusted with things of that owner.
-   `owners.c` says whose a thing is, and `fixed.rs` which packages are trusted. No package may change what is the app's.
-   One that has not been reviewed may not even change what the app made and gave it. */
+   `drafts.c` brings each write to `judge`. It stands if its code is trusted with things of that owner, and otherwise raises a
+   doubt, for `doubts.c`. `owners.c` says whose a thing is, and `fixed.rs` which code is trusted. No package may change what is
+   the app's. */
 
 /* In `fixed.rs`. */
-bool hence_is_reviewed(const char *file, const char *function, bool is_instance);
-bool hence_is_allowed(const char *lines, const char *file, enum Owner owner);
+struct Trust hence_trust(const char *allowed, const char *file, const char *function);
+struct Trust hence_trust_with_variable(const char *file, const char *variable);
 
-static bool is_reviewed(JSContext *ctx, const char *file, JSObject *function, bool is_instance) {
-    JSValue name = peek(function, JS_ATOM_name);
-    const char *text = JS_IsString(name) ? JS_ToCString(ctx, name) : NULL;
-    bool is_listed = hence_is_reviewed(file, text ?: "", is_instance);
-    JS_FreeCString(ctx, text);
-    return is_listed;
-}
-
-/* `lines` are for `hence_is_allowed`, and must outlive the engine. */
+/* `lines` are for `hence_trust`, and must outlive the engine. */
 void hence_allow(JSRuntime *rt, const char *lines) {
     rt->extras.allowed = lines;
 }
 
-static void note_refused(JSRuntime *rt, struct Change *change) {
-    struct Owned owned = owner_of(rt, change);
-    if (!rt->extras.refused.file)
-        rt->extras.refused = (struct Refused){JS_DupAtomRT(rt, change->file ?: JS_ATOM_empty_string), owned.variable, is_given(drafting, change) ? APP : owned.owner};
+static no_inline struct Trust ask_trust(JSContext *ctx, JSStackFrame *frame) {
+    char file[1024], name[64];
+    JSValue named = frame ? peek(JS_VALUE_GET_OBJ(frame->cur_func), JS_ATOM_name) : JS_UNDEFINED;
+    const char *text = JS_IsString(named) ? JS_ToCString(ctx, named) : NULL;
+    snprintf(name, sizeof(name), "%s", text ?: "");
+    JS_FreeCString(ctx, text);
+    JSAtom assigned = frame ? code_of(frame)->author.assigned_name : JS_ATOM_NULL;
+    return hence_trust(ctx->rt->extras.allowed ?: "", file_named(ctx, frame ? code_of(frame)->filename : JS_ATOM_NULL, file),
+                       assigned ? JS_AtomGetStr(ctx, name, sizeof(name), assigned) : name);
 }
 
-static bool is_of_pattern(struct Change *change) {
-    return change->kind == OF_PROPERTIES && ((JSObject *)change->target)->class_id == JS_CLASS_REGEXP;
-}
-
-/* Compilers copy helpers into many packages, and some of those replace themselves with a built-in on first use. */
-static bool is_compilers_helper(JSContext *ctx, JSStackFrame *frame, struct Change *change) {
+static INLINE struct Trust trust_of(JSContext *ctx, JSStackFrame *frame) {
     JSFunctionBytecode *code = code_of(frame);
-    char buffer[64];
+    if (!code->author.has_trust)
+        code->author.trust = ask_trust(ctx, frame), code->author.has_trust = true;
+    return code->author.trust;
+}
+
+/* The owners whose things the list lets the code at `writer` change, given the functions of its package that it is within. */
+static uint8_t reviewed_owners(JSContext *ctx, JSStackFrame *writer) {
+    uint16_t package = code_of(writer)->author.package;
+    uint8_t by_default = trust_of(ctx, writer).by_default, named = 0;
+    if (!trust_of(ctx, writer).depends_on_callers)
+        return by_default;
+    /* A bit for each of the frames, with the outermost as the lowest. */
+    uint64_t excepted = 0;
+    for (JSStackFrame *frame = writer; frame && code_of(frame)->author.package == package; frame = authored(frame->prev_frame)) {
+        struct Trust trust = trust_of(ctx, frame);
+        named |= trust.within;
+        excepted = excepted << 1 | (trust.is_listed && !trust.within);
+    }
+    /* A package may call its own setters to set itself up on first use. The app calls one directly, or through one wrapper. */
+    if (by_default)
+        return excepted & 3 ? named : by_default | named;
+    return excepted ? 0 : named;
+}
+
+static struct Trust trust_with_variable(JSContext *ctx, JSStackFrame *writer, JSVarRef *variable) {
+    JSFunctionBytecode *code = code_of(writer);
+    char file[1024], name[64];
     for (int index = 0; index < code->closure_var_count; index++) {
-        JSVarRef *variable = JS_VALUE_GET_OBJ(frame->cur_func)->u.func.var_refs[index];
-        if (variable == change->target && JS_IsFunction(ctx, *variable->pvalue))
-            return hence_is_reviewed("*", JS_AtomGetStr(ctx, buffer, sizeof(buffer), code->closure_var[index].var_name), false);
+        if (JS_VALUE_GET_OBJ(writer->cur_func)->u.func.var_refs[index] == variable)
+            return hence_trust_with_variable(file_named(ctx, code->filename, file), JS_AtomGetStr(ctx, name, sizeof(name), code->closure_var[index].var_name));
     }
-    return false;
+    return (struct Trust){0};
 }
 
-/* The writer is the innermost code that is not neutral. It is trusted if it, or a caller within its own package, has been reviewed. */
-static bool is_writer_trusted(JSContext *ctx, struct Change *change) {
-    char buffer[1024], package[1024];
-    size_t length = 0;
-    enum Owner owner = owner_of(ctx->rt, change).owner;
-    const char *allowed = ctx->rt->extras.allowed ?: "";
-    for (JSStackFrame *frame = ctx->rt->current_stack_frame; frame; frame = frame->prev_frame) {
-        JSFunctionBytecode *code = code_of(frame);
-        const char *file = file_of(ctx, code, buffer);
-        if (!is_neutral(file) && !change->file) {
-            change->file = JS_DupAtom(ctx, code->filename);
-            if (*allowed && hence_is_allowed(allowed, file, is_given(ctx, change) ? APP : owner))
-                return true;
-            if (is_apps_file(file))
-                return false;
-            if (is_compilers_helper(ctx, frame, change))
-                return true;
-            memcpy(package, file, length = 14 + strcspn(file + 13, "/"));
-        }
-        if (!is_neutral(file) && strncmp(file, package, length))
-            return false;
-        if (!is_neutral(file) && is_reviewed(ctx, file, JS_VALUE_GET_OBJ(frame->cur_func), owner == INSTANCE))
-            return owner <= INSTANCE;
-    }
-    return !change->file && hence_is_allowed(allowed, "", owner);
+/* Whether a package's module is running, and nothing of the app's within it. */
+static bool is_package_setting_up(JSStackFrame *frame) {
+    while (frame && code_of(frame)->author.package && !code_of(frame)->author.begins_load)
+        frame = authored(frame->prev_frame);
+    return frame && code_of(frame)->author.package;
 }
 
-static void judge(JSContext *ctx, struct Change *change) {
+static bool is_lazy_built_in(JSContext *ctx, JSStackFrame *frame) {
+    return code_of(frame) && code_of(frame)->author.is_neutral && trust_of(ctx, frame).is_listed;
+}
+
+static enum Verdict { STANDS, DOUBTED, REFUSED } verdict_on(JSContext *ctx, JSStackFrame *writer, int kind, void *thing) {
+    struct Origin origin = ORIGIN(thing);
+    uint8_t owner = 1 << origin.owner;
+    struct Trust trust = writer ? trust_of(ctx, writer) : ask_trust(ctx, NULL);
+    if (trust.by_app & owner || !writer)
+        return trust.by_app & owner ? STANDS : DOUBTED;
+    struct Author author = code_of(writer)->author;
+    bool is_loading = ctx->rt->extras.draft.is_loading;
+    if (is_loading && (author.is_loader || (origin.owner == PACKAGE && is_package_setting_up(writer))))
+        return STANDS;
+    if (!author.package || author.package != origin.package)
+        return DOUBTED;
+    if (is_loading && trust.in_loads & owner)
+        return STANDS;
+    struct Trust by_name = kind == OF_VARIABLE ? trust_with_variable(ctx, writer, thing) : (struct Trust){0};
+    if (by_name.is_listed)
+        return by_name.within & owner ? STANDS : by_name.within ? DOUBTED : REFUSED;
+    return (reviewed_owners(ctx, writer) | (kind == OF_VARIABLE ? 0 : trust.with_objects)) & owner ? STANDS : DOUBTED;
+}
+
+/* An object stays guarded after a write that stands, as other code may write next. A variable is out of other packages' reach,
+   and a buffer that a package uses as scratch space keeps no count. */
+static void judge(JSContext *ctx, int kind, void *thing) {
+    bool is_loading = ctx->rt->extras.draft.is_loading;
     JSStackFrame *frame = ctx->rt->current_stack_frame;
-    change->file = JS_ATOM_NULL, change->settled = JS_UNDEFINED, change->verdict = TRUSTED;
-    ctx->rt->extras.has_late_modules |= change->kind == OF_MODULE;
-    /* Awaiting a promise, or importing a module, adds to its list of waiters. A native closure is copied whenever it is called. */
-    int class = change->kind == OF_INSIDE ? ((JSObject *)change->target)->class_id : 0;
-    if (change->kind == OF_MODULE || class == JS_CLASS_PROMISE || class == JS_CLASS_C_FUNCTION_DATA || is_writer_trusted(ctx, change))
+    if ((is_loading && ORIGIN(thing).is_late) || is_lazy_built_in(ctx, frame))
         return;
-    if (code_of(frame) && file_contains(ctx, code_of(frame), "?require")) {
-        /* The bundler's code notes that a CommonJS file has begun, or has run. */
-        if (change->kind == OF_VARIABLE)
-            settle_modules(ctx, frame->prev_frame);
-        ctx->rt->extras.has_late_modules = true;
-        change->verdict = change->kind == OF_VARIABLE ? SETS_UP : TRUSTED;
-    } else if (is_loading(ctx, frame) && ((change->kind != OF_BYTES && !IS_SEALED(change->target)) || is_late_variable(&ctx->rt->extras.draft, change->target))) {
-        change->verdict = SETS_UP;
-    } else {
-        change->verdict = UNTRUSTED;
-        if (!is_of_pattern(change))
-            note_refused(ctx->rt, change);
-    }
-}
-
-/* Judges a write to what a late module made, if that is what `target` is. */
-static bool is_late(int kind, void *target) {
-    if (IS_SEALED(target))
-        return false;
-    struct Change change = {.kind = kind, .target = target};
-    judge(drafting, &change);
-    JS_FreeAtom(drafting, change.file);
-    drafting->rt->extras.may_late_things_grow |= change.verdict == SETS_UP;
-    if (change.verdict == TRUSTED)
-        IS_GUARDED(target) = IS_INSIDE_GUARDED(target) = false;
-    return true;
-}
-
-static void judge_settled(JSContext *ctx, struct Change *change) {
-    if (JS_IsSameValue(ctx, change->settled, *((JSVarRef *)change->target)->pvalue))
-        return;
-    char buffer[1024];
-    if (!strstr(JS_AtomGetStr(ctx, buffer, sizeof(buffer), change->file), "?require"))
-        note_refused(ctx->rt, change);
-}
-
-/* Every search sets its pattern's `lastIndex`, so patterns are judged by how the call leaves them. A package's may stop anywhere. */
-void hence_judge_end(JSContext *ctx) {
-    struct Draft *draft = &ctx->rt->extras.draft;
-    for (uint32_t at = 0; at < draft->count; at++) {
-        struct Change *before = &draft->changes[at];
-        JSObject *now = before->target;
-        if (before->verdict == SETTLED)
-            judge_settled(ctx, before);
-        if (before->verdict != UNTRUSTED || !is_of_pattern(before))
-            continue;
-        bool is_same = now->shape->prop_count == before->shape->prop_count && now->u.regexp.pattern == before->body.regexp.pattern;
-        for (int index = owner_of(ctx->rt, before).owner <= INSTANCE; is_same && index < now->shape->prop_count; index++) {
-            bool are_values = !((get_shape_prop(now->shape)[index].flags | get_shape_prop(before->shape)[index].flags) & JS_PROP_TMASK);
-            is_same = !are_values || JS_IsSameValue(ctx, now->prop[index].u.value, before->properties[index].u.value);
-        }
-        if (!is_same)
-            note_refused(ctx->rt, before);
-    }
-}
-
-/* The first change that was refused since this was last asked. Its variable may be unknown. */
-void *hence_take_refused_change(JSRuntime *rt) {
-    struct Refused refused = rt->extras.refused;
-    if (likely(!refused.file))
-        return NULL;
-    static _Thread_local struct {
-        char file[1024], variable[1024];
-        enum Owner owner;
-    } named;
-    named.owner = refused.owner;
-    char buffer[1024];
-    snprintf(named.file, sizeof(named.file), "%s", JS_AtomGetStrRT(rt, buffer, sizeof(buffer), refused.file));
-    snprintf(named.variable, sizeof(named.variable), "%s", JS_AtomGetStrRT(rt, buffer, sizeof(buffer), refused.variable ?: JS_ATOM_empty_string));
-    JS_FreeAtomRT(rt, refused.file);
-    rt->extras.refused.file = JS_ATOM_NULL;
-    return &named;
+    JSStackFrame *writer = authored(frame);
+    enum Verdict verdict = verdict_on(ctx, writer, kind, thing);
+    if (verdict != STANDS)
+        raise_doubt(ctx, kind, thing, writer ? code_of(writer)->filename : JS_ATOM_empty_string, verdict == REFUSED);
+    else if (!is_loading && (kind == OF_VARIABLE || kind == OF_BYTES))
+        set_guard(kind, thing, false);
 }

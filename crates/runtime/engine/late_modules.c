@@ -1,57 +1,121 @@
 /* A module that a call imports or requires runs anew in each call. It may set itself up, and is then as fixed as the top level.
 
-   What it made is guarded but not sealed, so a write there is judged and needs no copy. Its own variables are in the draft already,
-   so they are compared when the call ends. */
+   A *load* is the module's code, that of the modules which it needs, and every promise job that those begin. None of the call's
+   own jobs runs meanwhile. All that a load makes is *late*, as are the variables and functions that such a module declares.
+   A late thing is guarded from the start, and only a load may change it. It needs no copy unless it is sealed. */
 
-/* The bundler's function that runs a CommonJS file. Its `require` is in the same module, but is also how a call begins a load. */
-static bool is_loader(JSContext *ctx, JSFunctionBytecode *code) {
-    char buffer[16];
-    return code->func_name && file_contains(ctx, code, "?require") && !strcmp(JS_AtomGetStr(ctx, buffer, sizeof(buffer), code->func_name), "load");
+/* Whether it may no longer change, for the things that no draft can hold and no comparison can judge. */
+static INLINE bool is_fixed(JSContext *ctx, void *thing) {
+    return unlikely(IS_GUARDED(thing) || IS_INSIDE_GUARDED(thing) || IS_SEALED(thing)) && (IS_SEALED(thing) || !ctx->rt->extras.draft.is_loading);
 }
 
-static bool is_loading(JSContext *ctx, JSStackFrame *frame) {
-    for (; frame; frame = frame->prev_frame) {
-        JSFunctionBytecode *code = code_of(frame);
-        if (code && (code->func_name == JS_ATOM__eval_ ? is_top_level(ctx, JS_VALUE_GET_OBJ(frame->cur_func)) : is_loader(ctx, code)))
-            return true;
-    }
-    return false;
+static bool is_new_and_late(void *parent, void *child) {
+    return !IS_SEALED(child) && ORIGIN(child).is_late && is_first_sight(child);
 }
 
-static bool is_late_variable(struct Draft *draft, void *variable) {
-    for (uint32_t at = draft->count; at--;) {
-        JSValue function = draft->changes[at].kind == OF_MODULE ? ((JSModuleDef *)draft->changes[at].target)->func_obj : JS_UNDEFINED;
-        JSFunctionBytecode *code = JS_GetFunctionBytecode(function);
-        for (int index = 0; code && index < code->closure_var_count; index++) {
-            if (JS_VALUE_GET_OBJ(function)->u.func.var_refs[index] == variable && code->closure_var[index].closure_type == JS_CLOSURE_MODULE_DECL)
-                return true;
-        }
-    }
-    return false;
-}
-
-/* A module has ended. Unless `caller` is loading another, all that the call's modules have made is fixed from now on. */
-static void settle_modules(JSContext *ctx, JSStackFrame *caller) {
+/* What a load made lasts only if something sealed has been changed to hold it. */
+static void settle_load(JSContext *ctx) {
     struct Draft *draft = &ctx->rt->extras.draft;
-    if (!draft->count || is_loading(ctx, caller))
-        return;
+    DynBuf all;
+    js_dbuf_init(ctx, &all);
     for (struct Change *change = draft->changes; change < draft->changes + draft->count; change++) {
-        if (change->verdict == SETS_UP || change->verdict == SETTLED) {
-            change->verdict = SETTLED;
-            set_value(ctx, &change->settled, js_dup(*((JSVarRef *)change->target)->pvalue));
-        }
+        if (change->kind <= OF_INSIDE)
+            add_found(&all, change->target, JS_ATOM_NULL);
     }
-    guard_late(ctx, draft);
+    search_from(ctx->rt, &all, is_new_and_late);
+    settle_owners(ctx, &all);
+    forget_found(&all);
 }
 
-static int REPLACES(js_execute_sync_module)(JSContext *ctx, JSModuleDef *module, JSValue *error) {
-    int status = stock_js_execute_sync_module(ctx, module, error);
-    settle_modules(ctx, ctx->rt->current_stack_frame);
-    return status;
+/* False if this is only a part of a load, or of the top level. */
+static bool begin_load(JSRuntime *rt, struct list_head *calls_jobs) {
+    if (is_setting_up(rt))
+        return false;
+    init_list_head(calls_jobs);
+    move_all(&rt->job_list, calls_jobs);
+    return rt->extras.draft.is_loading = true;
 }
 
-static JSValue REPLACES(js_async_module_execution_fulfilled)(JSContext *ctx, JSValueConst this, int count, JSValueConst *arguments,
-                                                             int magic, JSValueConst *data) {
-    settle_modules(ctx, NULL);
-    return stock_js_async_module_execution_fulfilled(ctx, this, count, arguments, magic, data);
+/* `result` is what the module's code gave. The first failure is what the load gives. */
+static JSValue end_load(JSContext *ctx, struct list_head *calls_jobs, JSValue result) {
+    JSRuntime *rt = ctx->rt;
+    JSValue error = JS_IsException(result) ? JS_GetException(ctx) : JS_UNINITIALIZED;
+    JSContext *same;
+    for (int status; !JS_IsUncatchableError(error) && (status = JS_ExecutePendingJob(rt, &same));) {
+        if (status < 0 && (JS_IsUninitialized(error) || JS_IsUncatchableError(rt->current_exception)))
+            set_value(ctx, &error, JS_GetException(ctx));
+        else if (status < 0)
+            JS_FreeValue(ctx, JS_GetException(ctx));
+    }
+    move_all(calls_jobs, &rt->job_list);
+    rt->extras.draft.is_loading = false;
+    if (rt->extras.has_new_instances)
+        settle_load(ctx);
+    if (JS_IsUninitialized(error))
+        return result;
+    /* The error is for the caller, who may add to it. */
+    if (JS_IsObject(error) && !is_sealed_object(error))
+        IS_GUARDED(JS_VALUE_GET_OBJ(error)) = false;
+    JS_FreeValue(ctx, result);
+    return JS_Throw(ctx, error);
+}
+
+static JSValue REPLACES(js_evaluate_module)(JSContext *ctx, JSModuleDef *module) {
+    struct list_head jobs;
+    bool is_whole = begin_load(ctx->rt, &jobs);
+    JSValue result = stock_js_evaluate_module(ctx, module);
+    return is_whole ? end_load(ctx, &jobs, result) : result;
+}
+
+/* Its argument is the bundler's function `load`, which runs a file for `require`. */
+static JSValue require_as_load(JSContext *ctx, JSValueConst receiver, int count, JSValueConst *arguments) {
+    struct list_head jobs;
+    bool is_whole = begin_load(ctx->rt, &jobs);
+    JSValue result = JS_Call(ctx, arguments[0], JS_UNDEFINED, 0, NULL);
+    return is_whole ? end_load(ctx, &jobs, result) : result;
+}
+
+static int wrap_loader(JSContext *ctx, JSValue *load, JSValueConst wrapper) {
+    JSValue bound = js_function_bind(ctx, wrapper, 2, (JSValueConst[]){JS_UNDEFINED, *load});
+    return JS_IsException(bound) ? -1 : (set_value(ctx, load, bound), 0);
+}
+
+/* A module's variables and its `import.meta` are not made by its own code. */
+static int prepare_module(JSContext *ctx, JSModuleDef *module, JSValueConst wrapper) {
+    JSFunctionBytecode *code = JS_GetFunctionBytecode(module->func_obj);
+    if (!code)
+        return 0;
+    struct Author author = code->author;
+    struct Origin origin = {author.package, .owner = author.package || author.is_neutral ? PACKAGE : APP,
+                            .is_late = module->status <= JS_MODULE_STATUS_LINKED};
+    JSValue meta = JS_GetImportMeta(ctx, module);
+    if (JS_IsException(meta))
+        return -1;
+    JS_VALUE_GET_OBJ(meta)->origin = origin;
+    JS_FreeValue(ctx, meta);
+    for (int index = 0; index < code->closure_var_count; index++) {
+        if (code->closure_var[index].closure_type != JS_CLOSURE_MODULE_DECL)
+            continue;
+        JSVarRef *variable = JS_VALUE_GET_OBJ(module->func_obj)->u.func.var_refs[index];
+        variable->origin = origin;
+        if (!JS_GetFunctionBytecode(*variable->pvalue))
+            continue;
+        if (origin.is_late)
+            JS_VALUE_GET_OBJ(*variable->pvalue)->origin = origin;
+        char name[8];
+        bool is_load = author.is_loader && !strcmp(JS_AtomGetStr(ctx, name, sizeof(name), code->closure_var[index].var_name), "load");
+        if (is_load && wrap_loader(ctx, variable->pvalue, wrapper))
+            return -1;
+    }
+    return 0;
+}
+
+static int prepare_modules(JSContext *ctx) {
+    JSValue wrapper = JS_NewCFunction(ctx, require_as_load, "require", 1);
+    int failed = JS_IsException(wrapper);
+    struct list_head *link;
+    list_for_each(link, &ctx->loaded_modules)
+        failed = failed || prepare_module(ctx, list_entry(link, JSModuleDef, link), wrapper);
+    JS_FreeValue(ctx, wrapper);
+    return -failed;
 }

@@ -1,20 +1,12 @@
-/* Whose each thing of the top level is. That is settled once, as it becomes fixed, by who made it and who holds it. */
+/* Whose each thing of the top level is. That follows from whose code made it, which is noted as it is made.
 
-/* A thing, and the app's variable that leads to it, if that is known. */
-struct Owned {
-    void *thing;
-    JSAtom variable;
-    enum Owner owner;
-};
+   Only what a package made while the app was using it could be either's: a cache, or a generator for the app. It counts as made
+   for the app, unless that package holds it and the app does not. */
 
-static int compare_owned(const void *a, const void *b) {
-    return (*(uintptr_t *)a > *(uintptr_t *)b) - (*(uintptr_t *)a < *(uintptr_t *)b);
-}
+/* In `fixed.rs`. */
+uint16_t hence_package_number(const char *file);
 
-/* Built-ins and `eval`'s code act for whoever called them. */
-static bool is_neutral(const char *file) {
-    return !*file || *file == '<' || !strncmp(file, "hence?", 6) || !strncmp(file, "node_modules/(", 14);
-}
+_Static_assert(offsetof(JSObject, origin) == ORIGIN_OFFSET && offsetof(JSVarRef, origin) == ORIGIN_OFFSET, "see ORIGIN");
 
 /* A file's name, from its last `node_modules/` on. */
 static const char *file_named(JSContext *ctx, JSAtom name, char buffer[static 1024]) {
@@ -24,218 +16,237 @@ static const char *file_named(JSContext *ctx, JSAtom name, char buffer[static 10
     return file;
 }
 
-static const char *file_of(JSContext *ctx, JSFunctionBytecode *code, char buffer[static 1024]) {
-    return file_named(ctx, code ? code->filename : JS_ATOM_NULL, buffer);
-}
-
-static bool is_apps_file(const char *file) {
-    return !is_neutral(file) && strncmp(file, "node_modules/", 13);
-}
-
-static bool is_apps_function(JSContext *ctx, JSValueConst value) {
+static struct Author author_of_file(JSContext *ctx, JSAtom name) {
     char buffer[1024];
-    return is_apps_file(file_of(ctx, JS_GetFunctionBytecode(value), buffer));
+    const char *file = file_named(ctx, name, buffer);
+    if (!*file || *file == '<' || !strncmp(file, "hence?", 6) || !strncmp(file, "node_modules/(", 14))
+        return (struct Author){.is_neutral = true};
+    return (struct Author){strncmp(file, "node_modules/", 13) ? 0 : hence_package_number(file), .is_loader = strstr(file, "?require")};
 }
 
-/* Whether the innermost code that is not neutral is a package's. */
-static no_inline bool is_package_running(JSContext *ctx) {
-    char buffer[1024];
-    for (JSStackFrame *frame = ctx->rt->current_stack_frame; frame; frame = frame->prev_frame) {
-        const char *file = file_of(ctx, code_of(frame), buffer);
-        if (!is_neutral(file))
-            return !is_apps_file(file);
+/* The parser has just read the value for a property. The language gives such a function no name, but the list needs one. */
+static void note_assigned_name(JSParseState *s, JSAtom name) {
+    if (get_prev_opcode(s->cur_func) == OP_set_name && !list_empty(&s->cur_func->child_list))
+        list_entry(s->cur_func->child_list.prev, JSFunctionDef, link)->assigned_name = name;
+}
+
+/* A file's outermost function comes here first, and the others from within it. */
+static JSValue REPLACES(js_create_function)(JSContext *ctx, JSFunctionDef *definition) {
+    if (!definition->parent)
+        ctx->rt->extras.compiling = author_of_file(ctx, definition->filename);
+    struct Author author = ctx->rt->extras.compiling;
+    author.begins_load = author.is_loader || (!definition->parent && definition->module);
+    author.assigned_name = author.package > 1 ? JS_DupAtom(ctx, definition->assigned_name) : JS_ATOM_NULL;
+    JSValue code = stock_js_create_function(ctx, definition);
+    if (!JS_IsException(code))
+        ((JSFunctionBytecode *)JS_VALUE_GET_PTR(code))->author = author;
+    return code;
+}
+
+/* The first frame from this one outwards that is the app's or a package's. */
+static JSStackFrame *authored(JSStackFrame *frame) {
+    while (frame && (!code_of(frame) || code_of(frame)->author.is_neutral))
+        frame = frame->prev_frame;
+    return frame;
+}
+
+/* A deep recursion must not make each new object dear. What is made beyond this is its package's if that holds it. */
+#define MOST_FRAMES_TO_A_LOAD 32
+
+static struct Origin origin_of_new(JSRuntime *rt) {
+    JSStackFrame *frame = authored(rt->current_stack_frame);
+    uint16_t package = frame ? code_of(frame)->author.package : 0;
+    if (!package)
+        return (struct Origin){.owner = frame ? APP : PACKAGE};
+    for (int depth = 0; frame && code_of(frame)->author.package == package && depth < MOST_FRAMES_TO_A_LOAD; depth++) {
+        if (code_of(frame)->author.begins_load)
+            return (struct Origin){package, .owner = PACKAGE};
+        frame = authored(frame->prev_frame);
     }
-    return true;
+    return (struct Origin){package, .owner = INSTANCE};
 }
 
-/* The maker is noted of all that may become fixed: at the top level, and in a call that may have begun a late module. */
-static INLINE void note_maker(JSContext *ctx, JSObject *object) {
-    struct Extras *extras = &ctx->rt->extras;
-    object->is_by_package = unlikely(!extras->sealed.next || (extras->has_late_modules && extras->draft.count)) && is_package_running(ctx);
+static no_inline void note_origin(JSRuntime *rt, void *thing, JSObject *prototype) {
+    struct Origin origin = origin_of_new(rt);
+    /* A package's class makes its instances in its caller's frame. */
+    if (prototype && prototype->origin.package && prototype->origin.package != origin.package)
+        origin = (struct Origin){prototype->origin.package, .owner = INSTANCE};
+    IS_GUARDED(thing) = IS_INSIDE_GUARDED(thing) = origin.is_late = rt->extras.draft.is_loading;
+    rt->extras.has_new_instances |= origin.owner == INSTANCE;
+    ORIGIN(thing) = origin;
 }
 
-/* Plain data, what built-ins make of it, or an instance of one of the app's classes. */
-static bool is_apps_data(JSContext *ctx, JSObject *object) {
-    int class = object->class_id;
-    JSObject *prototype = object->shape->proto;
-    if (class == JS_CLASS_OBJECT)
-        return !is_object(ctx->global_obj, object) &&
-               (!prototype || is_object(ctx->class_proto[class], prototype) || is_apps_function(ctx, peek(prototype, JS_ATOM_constructor)));
-    if (class == JS_CLASS_BOUND_FUNCTION)
-        return !JS_GetFunctionBytecode(object->u.bound_function->func_obj) || is_apps_function(ctx, object->u.bound_function->func_obj);
-    return (class >= JS_CLASS_ITERATOR_CONCAT && class <= JS_CLASS_REGEXP_STRING_ITERATOR) || class == JS_CLASS_ARRAY ||
-           class == JS_CLASS_DATE || class == JS_CLASS_REGEXP ||
-           (class >= JS_CLASS_ARRAY_BUFFER && class <= JS_CLASS_DATAVIEW) || (class >= JS_CLASS_MAP && class <= JS_CLASS_WEAKSET) ||
-           is_apps_function(ctx, JS_MKPTR(JS_TAG_OBJECT, object));
+/* Whether what is made now will become fixed: at the top level, and while a late module loads. */
+static INLINE bool is_setting_up(JSRuntime *rt) {
+    return unlikely(!rt->extras.sealed.next || rt->extras.draft.is_loading);
 }
 
-/* A package's class makes its instances in its caller's frame, so the maker alone does not tell. */
-static bool is_made_by_app(JSContext *ctx, JSValueConst value) {
-    return JS_IsObject(value) && !JS_VALUE_GET_OBJ(value)->is_by_package &&
-           (JS_IsProxy(value) || is_apps_data(ctx, JS_VALUE_GET_OBJ(value)));
+static INLINE void note_object(JSContext *ctx, JSObject *object) {
+    if (is_setting_up(ctx->rt))
+        note_origin(ctx->rt, object, object->shape->proto);
 }
 
-/* `IS_GUARDED` marks what the searches have seen. */
+static INLINE void note_variable(JSContext *ctx, JSVarRef *variable) {
+    IS_SEALED(variable) = IS_GUARDED(variable) = IS_INSIDE_GUARDED(variable) = false;
+    variable->origin = (struct Origin){0};
+    if (is_setting_up(ctx->rt))
+        note_origin(ctx->rt, variable, NULL);
+}
+
+static INLINE void note_new_property(JSContext *ctx, JSObject *object) {
+    if (!is_setting_up(ctx->rt) || !object->origin.package || IS_SEALED(object))
+        return;
+    JSStackFrame *frame = authored(ctx->rt->current_stack_frame);
+    object->origin.is_extended_by_app |= frame && !code_of(frame)->author.package;
+}
+
+/* A function's `prototype` and a built-in's methods are made on first use, by whoever comes by. */
+static int REPLACES(JS_AutoInitProperty)(JSContext *ctx, JSObject *holder, JSAtom name, JSProperty *slot, JSShapeProperty *key) {
+    int failed = stock_JS_AutoInitProperty(ctx, holder, name, slot, key);
+    JSObject *made = JS_VALUE_GET_OBJ(slot->u.value);
+    if (!failed && JS_IsObject(slot->u.value) && JS_REF_COUNT(made) == 1) {
+        made->origin = (struct Origin){holder->origin.package, .owner = holder->origin.owner, .is_late = holder->origin.is_late};
+        IS_GUARDED(made) = IS_INSIDE_GUARDED(made) = holder->origin.is_late;
+    }
+    return failed;
+}
+
+/* A walk over objects and variables. Each that it has found comes with the app's variable that led there, if that is known. */
+struct Found {
+    void *thing;
+    JSAtom variable;
+};
+
 static _Thread_local struct Search {
     DynBuf *found;
-    JSAtom variable;
-    bool takes_all, takes_variables;
+    struct Found parent;
+    /* Whether to go on from `child`. It must say so only once for each. */
+    bool (*takes)(void *parent, void *child);
 } search;
 
-static void note_found(void *thing) {
-    if (IS_GUARDED(thing) || IS_SEALED(thing))
-        return;
-    bool is_by_package = JS_GC_TYPE(thing) == JS_GC_OBJ_TYPE_JS_OBJECT && ((JSObject *)thing)->is_by_package;
-    enum Owner owner = search.takes_all ? INSTANCE : is_by_package ? RESULT : APP;
-    dbuf_put(search.found, (void *)&(struct Owned){thing, search.variable, owner}, sizeof(struct Owned));
-    IS_GUARDED(thing) = true;
+#define FOR_EACH_FOUND(it, list) for (struct Found *it = (void *)(list)->buf; (uint8_t *)it < (list)->buf + (list)->size; it++)
+
+static bool has_origin(void *thing) {
+    return JS_GC_TYPE(thing) == JS_GC_OBJ_TYPE_JS_OBJECT || JS_GC_TYPE(thing) == JS_GC_OBJ_TYPE_VAR_REF;
+}
+
+static void add_found(DynBuf *found, void *thing, JSAtom variable) {
+    /* A search may take a call past its limit, as a copy may. */
+    copying++;
+    if (dbuf_put(found, (void *)&(struct Found){thing, variable}, sizeof(struct Found)))
+        abort();
+    copying--;
 }
 
 static void search_child(JSRuntime *rt, JSGCObjectHeader *child) {
-    if (JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_JS_OBJECT ? !IS_GUARDED(child) && (search.takes_all || is_apps_data(drafting, (JSObject *)child))
-                                                      : JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF && search.takes_variables)
-        note_found(child);
+    if (has_origin(child) && search.takes(search.parent.thing, child))
+        add_found(search.found, child, search.parent.variable);
 }
 
-/* Adds what the things in `found` lead to: all of it, or only the app's data. */
-static void search_from(JSContext *ctx, DynBuf *found, bool takes_all) {
-    for (size_t at = 0; at < found->size; at += sizeof(struct Owned)) {
-        struct Owned next = *(struct Owned *)(found->buf + at);
-        bool is_object = JS_GC_TYPE(next.thing) == JS_GC_OBJ_TYPE_JS_OBJECT;
-        bool takes_variables = takes_all || (is_object && is_apps_function(ctx, JS_MKPTR(JS_TAG_OBJECT, next.thing)));
-        search = (struct Search){found, next.variable, takes_all, takes_variables};
-        mark_children(ctx->rt, next.thing, search_child);
-        if (takes_all && is_object && ((JSObject *)next.thing)->shape->proto)
-            note_found(((JSObject *)next.thing)->shape->proto);
+/* Adds to `found` all that it leads to by way of things that `takes` takes. */
+static void search_from(JSRuntime *rt, DynBuf *found, bool (*takes)(void *, void *)) {
+    for (size_t at = 0; at < found->size; at += sizeof(struct Found)) {
+        search = (struct Search){found, *(struct Found *)(found->buf + at), takes};
+        mark_children(rt, search.parent.thing, search_child);
     }
 }
 
-/* From the roots of each. The app's data is the app's even if a package holds it too. What is left at the end, packages made for the app. */
-static void search_all(JSContext *ctx, DynBuf *of_app, DynBuf *of_packages) {
-    search_from(ctx, of_app, false);
-    search_from(ctx, of_packages, true);
-    search_from(ctx, of_app, true);
+static bool is_first_sight(void *thing) {
+    return !ORIGIN(thing).is_found && (ORIGIN(thing).is_found = true);
 }
 
-/* What the app's own code made and put on the global object. */
-static void note_globals(JSContext *ctx, DynBuf *owned) {
-    JSObject *global = JS_VALUE_GET_OBJ(ctx->global_obj);
-    for (int index = 0; index < global->shape->prop_count; index++) {
-        JSShapeProperty *key = &get_shape_prop(global->shape)[index];
-        JSValue value = (key->flags & (JS_PROP_TMASK | JS_PROP_ENUMERABLE)) == JS_PROP_ENUMERABLE ? global->prop[index].u.value : JS_UNDEFINED;
-        search = (struct Search){owned, key->atom};
-        if (is_made_by_app(ctx, value))
-            note_found(JS_VALUE_GET_OBJ(value));
-    }
-}
-
-static int find_owned(JSContext *ctx) {
-    DynBuf *owned = &ctx->rt->extras.owned, of_packages;
-    js_dbuf_init(ctx, owned), js_dbuf_init(ctx, &of_packages);
-    struct list_head *link;
-    /* What the app imports from a package is the package's. */
-    search = (struct Search){&of_packages};
-    note_found(JS_VALUE_GET_OBJ(ctx->global_obj));
-    list_for_each(link, &ctx->loaded_modules) {
-        JSValue function = list_entry(link, JSModuleDef, link)->func_obj;
-        JSFunctionBytecode *code = is_apps_function(ctx, function) ? NULL : JS_GetFunctionBytecode(function);
-        for (int index = 0; code && index < code->closure_var_count; index++) {
-            if (code->closure_var[index].closure_type != JS_CLOSURE_MODULE_DECL)
-                continue;
-            JSVarRef *variable = JS_VALUE_GET_OBJ(function)->u.func.var_refs[index];
-            note_found(variable);
-            if (JS_IsObject(*variable->pvalue) && !is_made_by_app(ctx, *variable->pvalue))
-                note_found(JS_VALUE_GET_OBJ(*variable->pvalue));
-        }
-    }
-    list_for_each(link, &ctx->rt->extras.sealed) {
-        JSObject *function = (JSObject *)list_entry(link, JSGCObjectHeader, link);
-        if (JS_GC_TYPE(function) != JS_GC_OBJ_TYPE_JS_OBJECT || !is_apps_function(ctx, JS_MKPTR(JS_TAG_OBJECT, function)))
-            continue;
-        JSFunctionBytecode *code = function->u.func.function_bytecode;
-        for (int index = 0; index < code->closure_var_count; index++) {
-            search = (struct Search){owned, code->closure_var[index].var_name};
-            if (function->u.func.var_refs[index])
-                note_found(function->u.func.var_refs[index]);
-        }
-    }
-    note_globals(ctx, owned);
-    search_all(ctx, owned, &of_packages);
-    if (owned->size)
-        qsort(owned->buf, owned->size / sizeof(struct Owned), sizeof(struct Owned), compare_owned);
-    bool has_failed = owned->error || of_packages.error;
-    dbuf_free(&of_packages);
-    return has_failed ? (JS_ThrowOutOfMemory(ctx), -1) : 0;
-}
-
-static void note_late(DynBuf *found, bool is_of_packages) {
-    for (size_t at = 0; at < found->size; at += sizeof(struct Owned)) {
-        struct Owned next = *(struct Owned *)(found->buf + at);
-        if (IS_SEALED(next.thing))
-            continue;
-        IS_INSIDE_GUARDED(next.thing) = true;
-        if (JS_GC_TYPE(next.thing) == JS_GC_OBJ_TYPE_JS_OBJECT)
-            ((JSObject *)next.thing)->late_owner = is_of_packages ? PACKAGE : next.owner;
-        else
-            ((JSVarRef *)next.thing)->late_owner = is_of_packages ? PACKAGE : next.owner;
-    }
+static void forget_found(DynBuf *found) {
+    FOR_EACH_FOUND(it, found)
+        ORIGIN(it->thing).is_found = false;
     dbuf_free(found);
 }
 
-static void unguard_child(JSRuntime *rt, JSGCObjectHeader *child) {
-    if (IS_GUARDED(child) && !IS_SEALED(child)) {
-        IS_GUARDED(child) = false;
-        dbuf_put(search.found, (void *)&child, sizeof(child));
+static bool is_plain_data(void *thing) {
+    JSObject *object = thing;
+    return JS_GC_TYPE(thing) == JS_GC_OBJ_TYPE_JS_OBJECT && !js_class_has_bytecode(object->class_id) &&
+           object->class_id != JS_CLASS_BOUND_FUNCTION && object->class_id != JS_CLASS_PROXY &&
+           (!object->shape->proto || !object->shape->proto->origin.package);
+}
+
+/* The app holds what its variables and the built-ins lead to through its own objects and through plain data. */
+static bool app_takes(void *parent, void *child) {
+    struct Origin *held = &ORIGIN(child);
+    if (IS_SEALED(child) || held->is_held_by_app || held->owner == PACKAGE)
+        return false;
+    held->is_held_by_app = true;
+    if (held->owner == INSTANCE && is_plain_data(child))
+        held->owner = RESULT;
+    return held->owner != INSTANCE;
+}
+
+static bool package_takes(void *parent, void *child) {
+    struct Origin holder = ORIGIN(parent), held = ORIGIN(child);
+    bool is_kept = !IS_SEALED(child) && held.owner == INSTANCE && held.package == holder.package;
+    return is_kept && !held.is_held_by_app && !holder.is_extended_by_app && (ORIGIN(child).owner = PACKAGE, true);
+}
+
+/* Decides about those of the unsealed things among `all` that packages made for the app. */
+static void settle_owners(JSContext *ctx, DynBuf *all) {
+    for (int is_apps = true; is_apps >= 0; is_apps--) {
+        DynBuf holders;
+        js_dbuf_init(ctx, &holders);
+        FOR_EACH_FOUND(it, all) {
+            struct Origin origin = ORIGIN(it->thing);
+            bool is_root = origin.owner == PACKAGE || (origin.owner == APP && JS_GC_TYPE(it->thing) == JS_GC_OBJ_TYPE_VAR_REF);
+            if (is_root && is_apps == !origin.package)
+                add_found(&holders, it->thing, JS_ATOM_NULL);
+        }
+        search_from(ctx->rt, &holders, is_apps ? app_takes : package_takes);
+        dbuf_free(&holders);
     }
+    ctx->rt->extras.has_new_instances = false;
 }
 
-/* A search stops at what is guarded, and so would miss what has been added there since. */
-static void unguard_late(JSContext *ctx, struct Draft *draft) {
+static void settle_top_level(JSContext *ctx) {
+    if (!ctx->rt->extras.has_new_instances)
+        return;
+    DynBuf all;
+    js_dbuf_init(ctx, &all);
+    struct list_head *link;
+    list_for_each(link, &ctx->rt->extras.sealed) {
+        if (has_origin(link))
+            add_found(&all, link, JS_ATOM_NULL);
+    }
+    settle_owners(ctx, &all);
+    dbuf_free(&all);
+}
+
+static bool is_new_and_no_packages(void *parent, void *child) {
+    return ORIGIN(child).owner != PACKAGE && is_first_sight(child);
+}
+
+/* The name of a variable of the app's, or of a global, that leads to `thing`. It is only for an error's words. */
+static JSAtom variable_leading_to(JSContext *ctx, void *thing) {
+    if (ORIGIN(thing).owner == PACKAGE)
+        return JS_ATOM_NULL;
     DynBuf found;
-    js_dbuf_init(ctx, search.found = &found);
-    for (struct Change *change = draft->changes; change < draft->changes + draft->count; change++)
-        JS_MarkValue(ctx->rt, change->settled, unguard_child);
-    for (size_t at = 0; at < found.size; at += sizeof(void *))
-        mark_children(ctx->rt, *(void **)(found.buf + at), unguard_child);
-    dbuf_free(&found);
-}
-
-/* Guards all that the settled variables of a call's late modules lead to. Each thing keeps its owner, as it may be freed at any time. */
-static void guard_late(JSContext *ctx, struct Draft *draft) {
-    if (ctx->rt->extras.may_late_things_grow)
-        unguard_late(ctx, draft);
-    DynBuf found[2];
-    for (int is_apps = 0; is_apps < 2; is_apps++) {
-        js_dbuf_init(ctx, &found[is_apps]);
-        for (struct Change *change = draft->changes; change < draft->changes + draft->count; change++) {
-            char buffer[1024];
-            if (change->verdict != SETTLED || !JS_IsObject(change->settled) || is_apps != is_apps_file(file_named(ctx, change->file, buffer)))
-                continue;
-            /* The app's roots are its variables, which are sealed, so the search decides what their values are. */
-            search = (struct Search){&found[is_apps]};
-            if (is_apps)
-                dbuf_put(search.found, (void *)&(struct Owned){change->target, .owner = APP}, sizeof(struct Owned));
-            else if (!is_made_by_app(ctx, change->settled))
-                note_found(JS_VALUE_GET_OBJ(change->settled));
-            else
-                dbuf_put(search.found, (void *)&(struct Owned){change->target}, sizeof(struct Owned));
+    js_dbuf_init(ctx, &found);
+    struct list_head *link;
+    list_for_each(link, &ctx->rt->extras.sealed) {
+        JSFunctionBytecode *code = JS_GC_TYPE(link) == JS_GC_OBJ_TYPE_JS_OBJECT ? JS_GetFunctionBytecode(JS_MKPTR(JS_TAG_OBJECT, link)) : NULL;
+        bool is_apps = code && !code->author.package && !code->author.is_neutral && !code->author.is_loader;
+        for (int index = 0; is_apps && index < code->closure_var_count; index++) {
+            JSVarRef *variable = ((JSObject *)link)->u.func.var_refs[index];
+            if (variable && is_new_and_no_packages(NULL, variable))
+                add_found(&found, variable, code->closure_var[index].var_name);
         }
     }
-    search_all(ctx, &found[true], &found[false]);
-    note_late(&found[true], false), note_late(&found[false], true);
-}
-
-static struct Owned owner_of(JSRuntime *rt, struct Change *change) {
-    DynBuf *owned = &rt->extras.owned;
-    void *thing = change->kind == OF_BYTES ? change->owner : change->target;
-    if (thing && change->kind != OF_MODULE && !IS_SEALED(thing))
-        return (struct Owned){.owner = change->kind == OF_VARIABLE ? ((JSVarRef *)thing)->late_owner : ((JSObject *)thing)->late_owner};
-    struct Owned *found = owned->size ? bsearch(&thing, owned->buf, owned->size / sizeof(*found), sizeof(*found), compare_owned) : NULL;
-    return found ? *found : (struct Owned){.owner = PACKAGE};
-}
-
-/* Whether the app's code made what is changed, whoever holds it now: the options that it gave a package, say. */
-static bool is_given(JSContext *ctx, struct Change *change) {
-    void *thing = change->kind == OF_BYTES ? change->owner : change->kind == OF_VARIABLE || change->kind == OF_MODULE ? NULL : change->target;
-    return thing && is_made_by_app(ctx, JS_MKPTR(JS_TAG_OBJECT, thing));
+    JSObject *global = JS_VALUE_GET_OBJ(ctx->global_obj);
+    for (int index = 0; index < global->shape->prop_count; index++) {
+        JSShapeProperty *key = &get_shape_prop(global->shape)[index];
+        JSValue value = key->flags & JS_PROP_TMASK ? JS_UNDEFINED : global->prop[index].u.value;
+        if (JS_IsObject(value) && is_new_and_no_packages(NULL, JS_VALUE_GET_OBJ(value)))
+            add_found(&found, JS_VALUE_GET_OBJ(value), key->atom);
+    }
+    search_from(ctx->rt, &found, is_new_and_no_packages);
+    JSAtom name = JS_ATOM_NULL;
+    FOR_EACH_FOUND(it, &found)
+        name = it->thing == thing ? it->variable : name;
+    forget_found(&found);
+    return name;
 }

@@ -5,10 +5,10 @@
 //! Neither lets a package change the app's own data.
 
 use std::ffi::{CStr, c_char};
-use std::sync::LazyLock;
 
-use hence_wire::Table;
 use hence_wire::message::invoke::{Bundle, Module};
+
+use crate::reviewed;
 
 /// The module that carries the list in a bundle. Each line is a comment with the beginning of a file's name.
 const ALLOWED: &str = "hence?allowed";
@@ -25,6 +25,35 @@ pub enum Owner {
     Instance,
     Result,
     App,
+}
+
+/// A bit for each [`Owner`].
+pub type Owners = u8;
+
+impl Owner {
+    pub const fn bit(self) -> Owners {
+        1 << self as u8
+    }
+}
+
+/// Whose things a function may change. All but the first hold only for things that its own package made.
+#[repr(C)]
+#[derive(Default)]
+pub struct Trust {
+    /// Because `package.json` names its package.
+    pub by_app: Owners,
+    /// Unless it is within a function that is listed.
+    pub by_default: Owners,
+    /// If it is listed, what it and the functions of its package that it calls may change.
+    pub within: Owners,
+    /// Objects, as against variables.
+    pub with_objects: Owners,
+    /// While a call loads a module, which may set the package up.
+    pub in_loads: Owners,
+    /// Whether the list has its name.
+    pub is_listed: bool,
+    /// Whether the list has the name of any function of its package.
+    pub depends_on_callers: bool,
 }
 
 /// Their state is a counter or a seeded generator.
@@ -67,7 +96,7 @@ pub fn allowed_files(bundle: &Bundle) -> String {
         .collect()
 }
 
-fn package_of(path: &str) -> &str {
+pub fn package_of(path: &str) -> &str {
     path.match_indices('/').nth(path.starts_with('@').into()).map_or(path, |(end, _)| &path[..end])
 }
 
@@ -76,68 +105,63 @@ pub fn package_of_file(file: &str) -> Option<&str> {
     file.rsplit_once("node_modules/").map(|(_, path)| package_of(path))
 }
 
-/// Whether all of a file's code may change the top level.
+/// Whether a file's code may change its package's top level, other than in functions that the list excepts.
 pub fn is_trusted(bundle: &Bundle, file: &str) -> bool {
     let Some(file) = file.rfind("node_modules/").map(|at| &file[at..]) else { return false };
-    is_reviewed(file, "", false) || is_allowed(&allowed_files(bundle), file, Owner::Package)
+    let trust = trust(&allowed_files(bundle), file, "");
+    trust.by_app | trust.by_default != 0
 }
 
-fn is_allowed(lines: &str, file: &str, owner: Owner) -> bool {
-    lines.lines().any(|line| {
-        let (prefix, with_instances) = line.split_once(' ').map_or((line, false), |it| (it.0, true));
-        file.starts_with(prefix)
-            && match owner {
-                Owner::Package => true,
-                Owner::Instance | Owner::Result => with_instances || prefix.is_empty(),
-                Owner::App => prefix.is_empty(),
-            }
-    })
-}
-
-fn is_reviewed(file: &str, function: &str, is_instance: bool) -> bool {
-    /// By package: the words of each of its lines.
-    static REVIEWED: LazyLock<Table<&str, Vec<Vec<&str>>>> = LazyLock::new(|| {
-        let mut all = Table::<_, Vec<_>>::default();
-        for line in
-            include_str!("reviewed.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#'))
-        {
-            let words: Vec<_> = line.split(' ').collect();
-            all.entry(package_of(words[0])).or_default().push(words);
-        }
-        all
-    });
-    let path = file.strip_prefix("node_modules/").unwrap_or(file);
-    let covers = |line: &Vec<&str>| {
-        let named = line[1..].strip_prefix(&[INSTANCES]).or((!is_instance).then_some(&line[1..]));
-        path.starts_with(line[0]) && named.is_some_and(|it| it.is_empty() || it.contains(&function))
+fn trust(allowed: &str, file: &str, function: &str) -> Trust {
+    let owners = |line: &str| match line.split_once(' ') {
+        _ if line.is_empty() => Owners::MAX,
+        Some((prefix, _)) if file.starts_with(prefix) => !Owner::App.bit(),
+        None if file.starts_with(line) => Owner::Package.bit(),
+        _ => 0,
     };
-    REVIEWED.get(package_of(path)).is_some_and(|lines| lines.iter().any(covers))
+    Trust {
+        by_app: allowed.lines().fold(0, |all, line| all | owners(line)),
+        ..reviewed::trust(file, function)
+    }
 }
 
 /// # Safety
 ///
-/// Both are C strings.
+/// It is a C string, which outlives the result.
+unsafe fn text<'a>(text: *const c_char) -> &'a str {
+    // SAFETY: as above.
+    unsafe { CStr::from_ptr(text) }.to_str().unwrap_or_default()
+}
+
+/// # Safety
+///
+/// All are C strings.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn hence_is_reviewed(
+unsafe extern "C" fn hence_trust(
+    allowed: *const c_char,
     file: *const c_char,
     function: *const c_char,
-    is_instance: bool,
-) -> bool {
+) -> Trust {
     // SAFETY: as above.
-    let [file, function] =
-        [file, function].map(|text| unsafe { CStr::from_ptr(text) }.to_str().unwrap_or_default());
-    is_reviewed(file, function, is_instance)
+    unsafe { trust(text(allowed), text(file), text(function)) }
 }
 
 /// # Safety
 ///
 /// Both are C strings.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn hence_is_allowed(lines: *const c_char, file: *const c_char, owner: Owner) -> bool {
+unsafe extern "C" fn hence_trust_with_variable(file: *const c_char, variable: *const c_char) -> Trust {
     // SAFETY: as above.
-    let [lines, file] =
-        [lines, file].map(|text| unsafe { CStr::from_ptr(text) }.to_str().unwrap_or_default());
-    is_allowed(lines, file, owner)
+    unsafe { reviewed::trust_with_variable(text(file), text(variable)) }
+}
+
+/// # Safety
+///
+/// It is a C string.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn hence_package_number(file: *const c_char) -> u16 {
+    // SAFETY: as above.
+    reviewed::package_number(unsafe { text(file) })
 }
 
 #[cold]
@@ -150,6 +174,10 @@ pub fn complaint(file: &str, variable: &str, owner: Owner) -> String {
         (Some(package), _) if makes_ids(package) => {
             way_out(package).unwrap_or("Use ctx.uuid() for an id").into()
         }
+        (Some(package), Owner::Package) if reviewed::has(package) => format!(
+            "Set {package} up at the top level, or give it options in each use. If you get no ids from what is changed, {}",
+            line(package)
+        ),
         (Some(package), Owner::Package) => {
             format!("If you get no ids or random values from {package}, {}", line(package))
         }

@@ -19,6 +19,13 @@ const GENERATORS: &[&str] = &[
     "class It { static #n = 0; static next = () => It.#n++ } export const next = It.next",
     "const it = [1, 2].values(); export const next = () => it.next().value",
     "const it = new Date(0); export const next = () => it.setTime(+it + 1)",
+    "export const next = Promise.withResolvers().resolve",
+    "const key = {}, it = new WeakMap(); export const next = () => it.set(key, (it.get(key) ?? 0) + 1).get(key)",
+    "export function next() { return next.n = (next.n ?? 0) + 1 }",
+    "const It = function () {}; export const next = () => It.prototype.n = (It.prototype.n ?? 0) + 1",
+    "export const next = () => import.meta.n = (import.meta.n ?? 0) + 1",
+    "let it; (async () => { await 0; await 0; it = { n: 0 } })(); export const next = () => ++it.n",
+    "let it = { n: 0 }; export const next = () => { const { n } = it; it = null; return (it = { n: n + 1 }).n }",
     "export const next = () => globalThis.n = (globalThis.n ?? 0) + 1",
 ];
 
@@ -52,6 +59,80 @@ fn a_module_that_a_call_imports_is_fixed_once_it_has_run() {
     for generator in GENERATORS {
         assert_eq!(answer("ids.js", generator, "", "await import('ids.js')"), "null", "{generator}");
         assert_refused(&answer("ids.js", generator, "", "(await import('ids.js')).next()"), generator);
+    }
+}
+
+#[test]
+fn no_later_import_hides_a_change() {
+    for generator in GENERATORS {
+        let code = "export const main = query(async () => ((await import('ids.js')).next(), await import('other.js'), 1))";
+        let bundle = with_modules(code, &[("ids.js", generator), ("other.js", "export let a = {}")]);
+        assert_refused(&App::as_deployed(&bundle, Limits::default()).call("main", "{}"), generator);
+    }
+}
+
+#[test]
+fn no_call_goes_on_with_what_a_late_module_began() {
+    for module in [
+        "const all = (function* () { yield 1 })(); export const next = () => all.next()",
+        "const all = (async function* () { yield 1 })(); export const next = () => all.next()",
+        "export let next; (async () => { for (;;) await new Promise((go) => next = go) })()",
+        "const it = new ArrayBuffer(1, { maxByteLength: 9 }); export const next = () => it.resize(it.byteLength + 1)",
+        "const it = /./g; export const next = () => it.exec('abc')[0]",
+        "const ready = (async () => { await 0; let n = 0; return () => ++n })(); export const next = async () => (await ready)()",
+    ] {
+        let answer = answer("ids.js", module, "", "try { await (await import('ids.js')).next() } catch {}");
+        assert!(answer.starts_with("threw: ") && answer.contains("top level"), "{module}: {answer}");
+    }
+}
+
+#[test]
+fn a_late_module_may_set_itself_up() {
+    for module in [
+        "export function it() { return it.n } it.n = 7",
+        "function It() {} It.prototype.n = 7; export const it = () => new It().n",
+        "let n; Promise.resolve().then(() => n = 7); export const it = () => n",
+        "const all = (function* () { yield 6; yield 7 })(); all.next(); await 0; const n = all.next().value; export const it = () => n",
+    ] {
+        assert_eq!(answer("a.js", module, "", "return (await import('a.js')).it()"), "7", "{module}");
+    }
+}
+
+#[test]
+fn what_a_package_has_written_to_is_still_fixed_for_the_app() {
+    let package = "globalThis.settings ??= {}; export const cache = { n: 0 }, use = () => cache.used = true";
+    let file = "node_modules/zod/a.js";
+    for (change, is_refused) in [("", false), ("globalThis.count++", true), ("cache.n++", true)] {
+        let body = format!("const {{ cache, use }} = await import('{file}'); use(); {change}; use()");
+        for top_level in [String::new(), format!("import '{file}';")] {
+            let answer = answer(file, package, &format!("{top_level} globalThis.count = 0"), &body);
+            assert_eq!(answer.contains("which is fixed"), is_refused, "{change}: {answer}");
+        }
+    }
+}
+
+#[test]
+fn a_write_that_leaves_nothing_changed_is_no_change() {
+    let top_level = "let depth = 0; const it = { n: 1 }, set = new Set([1]), secrets = new WeakMap(), api = new URL('http://a/?b=1'),
+        login = new URL('http://a/'); login.searchParams.set('c', 2)";
+    for body in [
+        "it.n = 1; set.add(1); depth = 0",
+        "Reflect.set(set, Symbol.toStringTag, 1)",
+        "it.seen = true; depth++; depth--; delete it.seen; await 0",
+        "const own = {}; secrets.set(own, 1); await 0; secrets.get(own)",
+        "if (api.searchParams.get('b') + login.href !== '1http://a/?c=2') throw 0",
+    ] {
+        assert_eq!(answer("a.js", "", top_level, body), "null", "{body}");
+    }
+    for body in [
+        "it.n = 1; await 0; it.n++",
+        "depth++; await counters.get(ctx, 'a'); depth--",
+        "depth++; return counters.get(ctx, 'a').then(() => depth--)",
+        "depth++; throw depth",
+        "api.searchParams.append('d', 1); api.href",
+        "login.href; login.searchParams.append('d', 1)",
+    ] {
+        assert_refused(&answer("a.js", "", top_level, body), body);
     }
 }
 
@@ -102,4 +183,60 @@ fn a_reviewed_package_changes_what_it_made_for_the_app_only_if_its_line_says_so(
         assert_eq!(call("node_modules/zod/a.js", body), "null");
     }
     assert_eq!(call("node_modules/moment/a.js", "it.use()"), "null");
+}
+
+/// Calls `body` in an app whose top level, or else a module that the call imports, has `set_up` and these files.
+fn early_and_late(files: &[(&str, &str)], set_up: &str, body: &str) -> [String; 2] {
+    let module = format!("{set_up}; export const run = () => {body}");
+    ["import 'a.js';", ""].map(|early| {
+        let code = format!("{early} export const main = query(async () => (await import('a.js')).run())");
+        let bundle = with_modules(&code, &[files, &[("a.js", &module)]].concat());
+        App::as_deployed(&bundle, Limits::default()).call("main", "{}")
+    })
+}
+
+#[test]
+fn what_a_package_made_for_others_is_not_its_own_wherever_it_is_kept() {
+    let files = [
+        (
+            "node_modules/moment/a.js",
+            "export let last; const cache = {}; class Counter { n = 0; next() { return ++this.n } }
+             export const all = {}, make = () => last = new Counter(), use = () => (cache.it ??= { uses: 0 }).uses++,
+               bump = (it) => it.n = (it.n ?? 0) + 1, keep = (it) => { all.kept = it }",
+        ),
+        (
+            "node_modules/ids/a.js",
+            "import { make } from 'node_modules/moment/a.js'; export const theirs = make(), state = {}; make()",
+        ),
+    ];
+    let imports = "import { all, make, use, bump, keep } from 'node_modules/moment/a.js';
+        import { theirs, state } from 'node_modules/ids/a.js';";
+    for (set_up, body) in [
+        ("const it = make()", "it.next()"),
+        ("all.it = make(); make()", "all.it.next()"),
+        ("globalThis.it ??= make(); make()", "it.next()"),
+        ("Math.it = [make()]; make()", "Math.it[0].next()"),
+        ("keep({})", "bump(all.kept)"),
+        ("", "theirs.next()"),
+        ("", "bump(state)"),
+        ("", "bump(globalThis)"),
+    ] {
+        for answer in early_and_late(&files, &format!("{imports} {set_up}"), body) {
+            assert_refused(&answer, body);
+        }
+    }
+    assert_eq!(early_and_late(&files, &format!("{imports} use()"), "use()"), ["1"; 2]);
+}
+
+#[test]
+fn a_reviewed_packages_settings_are_fixed_once_the_app_has_set_it_up() {
+    let package = "let places = 20, scratch; export const Big = { div: () => scratch = places };
+        Big.config = Big.set = function (more = 0) { return places += more }";
+    let files = [("node_modules/bignumber.js/a.js", package)];
+    let set_up = "import { Big } from 'node_modules/bignumber.js/a.js'; Big.config(1)";
+    assert_eq!(early_and_late(&files, set_up, "[Big.div(), Big.config()]"), ["[21,21]"; 2]);
+    for answer in early_and_late(&files, set_up, "Big.config(1)") {
+        assert_refused(&answer, "config");
+        assert!(answer.contains("Set bignumber.js up at the top level"), "{answer}");
+    }
 }

@@ -32,6 +32,8 @@ pub struct Draft {
     changes: *mut c_void,
     count: u32,
     room: u32,
+    doubts: [*mut c_void; 2],
+    is_loading: bool,
     last_match: LastMatch,
     context: *mut sys::JSContext,
 }
@@ -48,7 +50,8 @@ impl Drop for Draft {
     fn drop(&mut self) {
         // SAFETY: the context's memory is still there, and a draft that is in place is not in a `Draft`.
         unsafe {
-            let holds_memory = !self.changes.is_null() || !self.last_match.input.is_null();
+            let holds_memory =
+                [self.changes, self.last_match.input, self.doubts[0], self.doubts[1]] != [ptr::null_mut(); 4];
             if holds_memory && !sys::JS_GetContextOpaque(self.context).is_null() {
                 hence_free_draft(self.context, self);
             }
@@ -83,7 +86,7 @@ impl Vm {
         }
     }
 
-    /// Refuses the changes that show only once a call is over. Its draft must be in place.
+    /// Refuses the changes that a call leaves behind. Its draft must be in place.
     #[inline]
     pub fn judge_end(&self) {
         // SAFETY: the context is alive.
@@ -101,7 +104,15 @@ impl Vm {
 
     pub fn draft(&self) -> Draft {
         let last_match = LastMatch { pattern: ptr::null_mut(), input: ptr::null_mut(), from: 0 };
-        Draft { changes: ptr::null_mut(), count: 0, room: 0, last_match, context: self.context }
+        Draft {
+            changes: ptr::null_mut(),
+            count: 0,
+            room: 0,
+            doubts: [ptr::null_mut(); 2],
+            is_loading: false,
+            last_match,
+            context: self.context,
+        }
     }
 
     /// Does `work` with the top level as `draft` has it, and notes its changes there.

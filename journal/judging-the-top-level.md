@@ -1,0 +1,44 @@
+# Judging the top level by what changes
+
+**The problem.** Independent tests of 424dc34a broke [the fixed top level](fixed-top-level.md) from both sides. In five forms, 20 orders got 200 and one was kept.
+In five others, code that changed nothing got a 422. All ten came from four assumptions:
+
+| Assumption | What it let through | What it refused |
+|---|---|---|
+| A write is a change | | lodash's `isEmpty` of a `Set`, a moment's `format` |
+| A thing's first writer speaks for all | `globalThis.count++` after zod had loaded | |
+| Whatever a package can reach is its own | A generator on `globalThis`, msgpackr's `structures` | |
+| A late module is set up when its body ends, and can be found from its variables | Its generators, its async set-up, a counter before a second import | `function f() {}; f.a = 1` in such a module |
+
+## What replaced them
+
+- **A write that is not trusted raises a doubt.** The thing's state is noted, and compared before the next promise job and at the call's end.
+- **An object stays guarded after a trusted write,** so every writer is judged. Variables and buffers do not, as scratch space is written very often and no count survives in it.
+- **Each object and variable records whose code made it,** in four bytes that were padding. A listed package is trusted only with things that it made itself. The table of owners is gone.
+- **A load is a stretch of time.** It takes in all the promise jobs that the module begins, and everything that is made in it is guarded from the start.
+- **The list can except functions and variables,** so a package's settings are fixed while its caches are not.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Load every module before one seal | Rejected. A late module's random numbers would become the same in all calls. Its load would count against the top level's second, and run code that no call reaches, so deployed bundles could fail to load |
+| Compare only at the call's end | Rejected. `busy = true; await …; busy = false` would pass, and exclude nobody. It is refused, as before |
+| Compare when a step ends | Rejected. A step ends when a read misses, so the outcome would depend on the cache |
+| Compare with the draft's original | A late thing has none, and an earlier trusted write would be laid to the app |
+| Hash the state | It needs no memory, but a freed object's address could come back. The state holds its values instead |
+| Make `URL` work everything out at once | Built, and undone. An index's definition covers the source of what it can reach, so a deployed index that holds a `URL` would have changed |
+| Name what each package may change, and nothing else | Sound, but each path that no sample takes would be refused, in apps that run today. It is used where the state is small, as in lodash |
+
+**Weak maps.** An entry whose key the call made is no change, since no other call could ask for it. So private fields that a compiler turned into weak maps now need no set-up, in any package.
+
+## The list
+
+A model listed the functions that each listed package offers, and excepted those that set or register something which can be read back.
+**A wrong guess** was that a setter could be excepted whoever calls it: zod calls its own `config` when a call makes the app's first schema. So it counts only within two frames of the app.
+A choice among a few values, such as moment's language, stays allowed. `i18next.changeLanguage` takes any text, so it does not.
+`popular/counters.txt` has 41 new forms of counter, each of which is now refused. `popular/uses.txt` has 42 further uses that must not be.
+Every sample now also runs from a module that the call imports, and must fare the same. As before, 204 of 211 packages need no set-up.
+
+**What is left.** The list is model-labelled, and is as sound as that reading. The names that arktype and the template compilers number are still repeated, as every plain use of those packages advances them.
+So is the size of a cache, for an app that reaches into a package to read it.
