@@ -34,6 +34,7 @@ function python(t, { giveUpAfterMs = 60_000, patienceMs = 2000, ...rest }) {
   return {
     call: (name, args = "{}", { idempotencyKey, ...options } = {}) => order("call", name, args, { ...options, idempotency_key: idempotencyKey }),
     join: (saved) => order("join", saved),
+    order,
   };
 }
 

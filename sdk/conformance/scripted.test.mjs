@@ -1,5 +1,6 @@
 // What every client must do, against scripted gateways.
 import assert from "node:assert/strict";
+import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { gateway, ok, problem } from "../test/gateway.mjs";
@@ -54,6 +55,39 @@ for (const [language, open] of Object.entries(clients)) {
     assert.deepEqual([others, all.every(({ seen }) => seen.length > 0), troubles], [[], true, []]);
     assert.match(key, /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/);
     assert.ok(Math.abs(dateOf(key) - Date.now()) < 120_000);
+  });
+
+  must("an answer that is cut at any byte is asked for again", async (t) => {
+    for (const [status, body] of [[200, "123456"], [422, '{"code":"function_error"}']]) {
+      const whole = `HTTP/1.1 ${status} X\r\nHence-Session: t\r\nConnection: close\r\nContent-Length: ${body.length}\r\n\r\n${body}`;
+      await Promise.all(Array.from(whole, async (_, length) => {
+        if (length % 4 !== whole.length % 4 && length < whole.length - 3) return;
+        const one = await gateway(t, ({ req }, count) => req.resume().on("end", () => req.socket.end(count === 1 ? whole.slice(0, length) : whole)));
+        assert.equal(await client(t, [one]).call("f").catch(({ code }) => code), status === 200 ? 123456 : "function_error", whole.slice(0, length));
+      }));
+    }
+  });
+
+  must("an upload that is not read gets more patience", async (t) => {
+    const one = await gateway(t, (response, count) => count > 1 && response.req.resume().on("end", () => ok(response, "t")));
+    await client(t, [one], { patienceMs: 500 }).call("f", JSON.stringify("x".repeat(32 << 20)));
+    const [first, second] = sent(one, "hence-timeout").map(Number);
+    assert.ok(second > first, `${first} and then ${second}`);
+  });
+
+  must("text is sent as UTF-8, so that a body has one size in every client", async (t) => {
+    const [args, bodies] = ['["é😀","\\ud800"]', []];
+    const one = await gateway(t, async (response) => ok(response, `${bodies.push(await text(response.req))}`));
+    await client(t, [one]).call("f", args);
+    assert.deepEqual(bodies, [args]);
+  });
+
+  must("a token that no header can hold ends its session as any bad token does", async (t) => {
+    const one = await gateway(t, (response) => (response.req.headers["hence-session"] ? problem(response, 400, "bad_token") : ok(response, "new")));
+    const hence = client(t, [one]);
+    await hence.join("a\nb😀");
+    await assert.rejects(hence.call("f"), { code: "bad_token", applied: "no" });
+    assert.equal(await hence.call("f"), 7);
   });
 
   must("a 429 is tried again at the same gateway, after Retry-After", async (t) => {
@@ -134,4 +168,24 @@ test("python: an integer that JavaScript would round is refused", async (t) => {
   const hence = clients.python(t, { app: "a", gateways: [one.url] });
   await assert.rejects(hence.call("f", '{"ids": [9223372036854775807]}'), /send it as a string/);
   assert.equal(await hence.call("f", '[9007199254740992, "9223372036854775807", 0.12345678901234566]'), 7);
+});
+
+test("python: processes that a fork has made share no connection", async (t) => {
+  const ports = new Set();
+  const one = await gateway(t, (response) => {
+    ports.add(response.socket.remotePort);
+    response.writeHead(200, { "Hence-Session": "t", "Content-Length": 1 }).end("7");
+  });
+  const hence = clients.python(t, { app: "a", gateways: [one.url], patienceMs: 30_000 });
+  await hence.call("parent");
+  assert.deepEqual(await hence.order("call_in_forks", ["first", "second"]), [0, 0]);
+  await hence.call("parent");
+  assert.equal(ports.size, 3);
+});
+
+test("python: a result may be nested more deeply than Python recurses", async (t) => {
+  const core = { "]": ['"[', {}], NaN: null };
+  const body = `${'["]",{"a":[]},'.repeat(20_000)}${JSON.stringify(core)}${"]".repeat(20_000)}`;
+  const one = await gateway(t, (response) => response.writeHead(200, { "Hence-Session": "t" }).end(body));
+  assert.deepEqual(await clients.python(t, { app: "a", gateways: [one.url] }).order("unwrap", "f"), [20_000, core]);
 });

@@ -5,8 +5,8 @@
  * arrive while its call is out may or may not hold the write, so they are not shown. Any that arrive after it has
  * returned do hold it, so they take the patch's place.
  */
-import { type HenceError, report } from "./error.js";
-import type { Watches } from "./watches.js";
+import { HenceError, report } from "./error.js";
+import { TOO_MANY, type Watches } from "./watches.js";
 
 /** Mutations that follow each other closely keep results back for about this long, and then wait for one answer. */
 const MAX_HOLD_MS = 500;
@@ -31,7 +31,8 @@ interface Query {
   name: string;
   args: string;
   listeners: Set<() => void>;
-  stop(): void;
+  /** Present once it is watched. */
+  stop?: () => void;
   /** From the last answer, which may be held back. */
   latest: QueryState;
   /** From the last answer that was not. */
@@ -47,6 +48,7 @@ interface Mutation {
 }
 
 export const NO_ANSWER: QueryState<never> = Object.freeze({});
+const NO_ROOM: QueryState<never> = Object.freeze({ error: new HenceError(TOO_MANY, "too_many_watches", 0, "no", "") });
 
 export class LiveResults {
   readonly #connection: Connection;
@@ -54,6 +56,7 @@ export class LiveResults {
   #mutations: Mutation[] = [];
   #lastInLine: Promise<unknown> = Promise.resolve();
   #heldSince?: number;
+  #isReviewDue = false;
 
   constructor(connection: Connection) {
     this.#connection = connection;
@@ -68,18 +71,33 @@ export class LiveResults {
   /** Watches a query until the function that this returns is called. Equal queries share one watch. */
   subscribe(name: string, args: string, listener: () => void): () => void {
     const key = `${name} ${args}`;
-    const query = this.#queries.get(key) ?? this.#watch(name, args);
+    const query = this.#queries.get(key) ?? { name, args, listeners: new Set(), latest: NO_ANSWER, settled: NO_ANSWER, shown: NO_ANSWER };
     this.#queries.set(key, query);
     query.listeners.add(listener);
+    this.#review();
     return () => {
       query.listeners.delete(listener);
-      // One component often takes a query over from another in the same render.
-      queueMicrotask(() => {
-        if (query.listeners.size > 0 || this.#queries.get(key) !== query) return;
-        this.#queries.delete(key);
-        query.stop();
-      });
+      this.#review();
     };
+  }
+
+  /**
+   * Stops the queries that have no listener, and then starts the new ones, once a render's effects have all run. One
+   * component often takes a query over from another, and a page's old and new queries together may be too many.
+   */
+  #review(): void {
+    if (this.#isReviewDue) return;
+    this.#isReviewDue = true;
+    queueMicrotask(() => {
+      this.#isReviewDue = false;
+      for (const [key, query] of this.#queries) {
+        if (query.listeners.size > 0) continue;
+        this.#queries.delete(key);
+        query.stop?.();
+      }
+      for (const query of this.#queries.values()) if (!query.stop) this.#watch(query);
+      this.#show();
+    });
   }
 
   /** Shows the patch at once, and sends the mutation when all earlier ones have ended. */
@@ -116,17 +134,21 @@ export class LiveResults {
     else if (performance.now() - (this.#heldSince ?? Infinity) > MAX_HOLD_MS) await answered;
   }
 
-  #watch(name: string, args: string): Query {
+  /** One that there is no room for shows that as its error, until there is. */
+  #watch(query: Query): void {
+    const { watches } = this.#connection;
+    if (watches.isFull) return void (query.settled = query.latest = NO_ROOM);
+    query.settled = query.latest = NO_ANSWER;
     const onResult = (data: unknown) => (query.latest = { data: freeze(data) });
     const onError = (error: HenceError) => (query.latest = { error });
     // This is no snapshot's result, so the patches stay.
     const onTrouble = (error: HenceError) => {
+      // With no token, nobody can tell whether the user whose results these are has signed out.
+      if (error.code === "no_token") query.settled = query.latest = NO_ANSWER;
       query.settled = { ...query.settled, error };
       this.#show();
     };
-    const stop = this.#connection.watches.add({ name, args, onResult, onError, onTrouble });
-    const query: Query = { name, args, stop, listeners: new Set(), latest: NO_ANSWER, settled: NO_ANSWER, shown: NO_ANSWER };
-    return query;
+    query.stop = watches.add({ name: query.name, args: query.args, onResult, onError, onTrouble });
   }
 
   #settle(): void {
@@ -139,7 +161,7 @@ export class LiveResults {
 
   #forgetUser(): void {
     for (const mutation of this.#mutations) if (mutation.stage !== "new") mutation.patch = undefined;
-    for (const query of this.#queries.values()) query.settled = query.latest = NO_ANSWER;
+    for (const query of this.#queries.values()) if (query.stop) query.settled = query.latest = NO_ANSWER;
     this.#show();
   }
 

@@ -3,6 +3,7 @@ import { HenceError, report } from "./error.js";
 import { sleep, unlessAborted } from "./time.js";
 
 const MAX_WATCHES = 256;
+export const TOO_MANY = `a client may have ${MAX_WATCHES} watches at most`;
 /** A little less than proxies commonly let a request take. */
 const WAIT_MS = 55_000;
 /** It asks no more often than this, but for a new watch or the client's own write. */
@@ -74,9 +75,13 @@ export class Watches {
     this.#ask = ask;
   }
 
+  get isFull(): boolean {
+    return this.#all.size >= MAX_WATCHES;
+  }
+
   /** Returns the function that stops it. */
   add(watch: Watch): () => void {
-    if (this.#all.size >= MAX_WATCHES) throw new RangeError(`a client may have ${MAX_WATCHES} watches at most`);
+    if (this.isFull) throw new RangeError(TOO_MANY);
     this.#all.add(watch);
     if (!this.#turn) void this.#run();
     else if (!this.#refresh) this.#askAgain();

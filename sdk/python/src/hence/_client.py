@@ -1,4 +1,3 @@
-import json
 import math
 import random
 import re
@@ -10,6 +9,7 @@ from urllib.parse import quote
 
 from ._error import HenceError
 from ._gateways import Answer, Gateways
+from ._json import encode
 from ._key import key_dated, key_header
 from ._session import Session
 
@@ -19,12 +19,10 @@ LONGEST_PAUSE = 2.0
 MAX_DATE_ERROR = 3.0
 # The cluster will never take the session's tokens: it has lost what they saw, or did not issue them.
 ENDS_SESSION = ("lost_history", "bad_token")
-# Functions run in JavaScript, whose numbers hold every integer up to this.
-MAX_EXACT_INTEGER = 2**53
 
 
 class Client:
-    """Calls the functions of one app. Threads may share it.
+    """Calls the functions of one app. Threads may share it, and so may processes after a fork.
 
     Give the app's `key`, or a user's JWT as `token`. With neither, it can call only what is open to anyone. A call keeps
     trying for `give_up_after` seconds, and at first lets a gateway be silent for `patience`, which then doubles.
@@ -72,7 +70,7 @@ class Client:
 
         With the app's key, `user` is whom the call acts for. Calls with the same `affinity` tend to find a warm cache.
         """
-        body, session = _encode({} if args is None else args), session or self.session
+        body, session = encode({} if args is None else args), session or self.session
         clock_error = self._clock_error
         date = time.time() + clock_error if idempotency_key is None and clock_error is not None else None
         key = idempotency_key if idempotency_key is not None else key_dated(date) if date else str(uuid.uuid4())
@@ -101,7 +99,8 @@ class Client:
             gateway, timeout = self._gateways.choose(affinity, tried), max(0.001, min(patience, time_left()))
             sent = {**headers, "Hence-Timeout": str(math.ceil(timeout * 1000))}
             if tokens:
-                sent["Hence-Session"] = ",".join(tokens)
+                # A token from a cookie may hold anything. The gateway refuses it, and the session then drops it.
+                sent["Hence-Session"] = re.sub("[^ -~]", "?", ",".join(tokens))
             # Tokens that do not fit one header are first joined into fewer.
             path, payload = (f"call/{quote(name, safe='')}", body) if are_all else ("session", b"")
             answer = self._gateways.post(f"{gateway}{self._path}/{path}", sent, payload, timeout, time_left)
@@ -171,14 +170,3 @@ def _header(what: str, text: str) -> str:
     if not text or re.search(r"^ | $|[\x00-\x1f\x7f]", text):
         raise ValueError(f"{what} cannot be empty, begin or end with a space, or have a control character")
     return text
-
-
-def _encode(args: object) -> bytes:
-    def check(digits: str) -> None:
-        if abs(int(digits)) > MAX_EXACT_INTEGER:
-            raise ValueError(f"a function would get {digits} rounded: send it as a string")
-
-    text = json.dumps(args, allow_nan=False, separators=(",", ":"))
-    if re.search(r"\d{16}", text):
-        json.loads(text, parse_int=check)
-    return text.encode()

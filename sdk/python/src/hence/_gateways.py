@@ -2,18 +2,22 @@
 
 import contextlib
 import hashlib
-import json
+import os
 import secrets
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 import urllib3
 
+from ._json import decode
+
 # A gateway that has failed is passed over for so many seconds.
 TRY_AGAIN_AFTER = 2.0
 CONNECTIONS_KEPT = 64
+# Bodies are sent and read in parts of so many bytes, as a socket's timeout is for a whole part.
+PART = 16 << 10
 
 
 @dataclass
@@ -39,8 +43,16 @@ class Gateways:
             raise ValueError('give the URL of at least one gateway, as in gateways=["http://127.0.0.1:7700"]')
         self._down_until = {url.rstrip("/"): 0.0 for url in urls}
         self._own_affinity = secrets.token_hex()
-        # The library's own retries would hide attempts that may have been applied.
-        self._pool = urllib3.PoolManager(len(urls), maxsize=CONNECTIONS_KEPT, retries=False)
+        self._pools: dict[int, urllib3.PoolManager] = {}
+
+    @property
+    def _pool(self) -> urllib3.PoolManager:
+        """This process's connections. On one that it had inherited by a fork, it could read another process's answer."""
+        if (process := os.getpid()) not in self._pools:
+            # The library's own retries would hide attempts that may have been applied.
+            pool = urllib3.PoolManager(len(self._down_until), maxsize=CONNECTIONS_KEPT, retries=False)
+            self._pools.setdefault(process, pool)
+        return self._pools[process]
 
     def choose(self, affinity: str | None, tried: set[str]) -> str:
         """The highest in the ranking that is up and has not been `tried`. When all have been, that is cleared."""
@@ -59,23 +71,37 @@ class Gateways:
     def post(
         self, url: str, headers: Mapping[str, str], body: bytes, patience: float, time_left: Callable[[], float]
     ) -> Answer:
-        """`patience` bounds each silence, so an answer that keeps arriving is read for as long as there is time left."""
+        """`patience` bounds each silence, so bytes that keep moving either way may take all the time that is left."""
+
+        def check_time() -> None:
+            if time_left() <= 0:
+                raise TimeoutError("the exchange did not end in time")
+
+        def parts() -> Iterator[bytes]:
+            for start in range(0, len(body), PART):
+                if start:
+                    check_time()
+                yield body[start : start + PART]
+
         # The library sends each character as one byte, and gateways read them as UTF-8.
         headers = {name: value.encode().decode("latin-1") for name, value in headers.items()}
+        headers["Content-Length"] = str(len(body))
         try:
             response = self._pool.urlopen(
-                "POST", url, body=body, headers=headers, timeout=patience, redirect=False, preload_content=False
+                "POST", url, body=parts(), headers=headers, timeout=patience, redirect=False, preload_content=False
             )
             received = bytearray()
-            while part := response.read1():
-                received += part
-                if time_left() <= 0:
-                    response.close()
-                    raise TimeoutError("its answer did not end in time")
+            with contextlib.closing(response):
+                # The library checks Content-Length only if it is given a size to read.
+                while part := response.read1(PART):
+                    received += part
+                    check_time()
+            if not received and response.length_remaining is None and not response.chunked:
+                raise ConnectionError("the connection closed within the answer's headers")
             return _understand(response.status, response.headers, received.decode(errors="replace"))
-        except (urllib3.exceptions.HTTPError, OSError, ValueError) as error:
-            is_refusal = isinstance(error, urllib3.exceptions.NewConnectionError)
-            was_silent = isinstance(error, urllib3.exceptions.TimeoutError) and not is_refusal
+        except (urllib3.exceptions.HTTPError, OSError) as error:
+            # The library reports a timeout while it sends as a broken connection, and a refused one as a timeout.
+            was_silent = any(isinstance(it, TimeoutError) for it in (error.__cause__, *error.args))
             return Answer(0, {"code": "unreachable", "detail": f"{url} did not answer: {error}"}, was_silent=was_silent)
 
     def close(self) -> None:
@@ -86,10 +112,13 @@ def _understand(status: int, headers: Mapping[str, str], text: str) -> Answer:
     """A proxy or a captive portal may answer in a gateway's place, with anything."""
     if status == 200:
         if not headers.get("Hence-Session"):
-            raise ValueError("a 200 came without Hence-Session")
-        return Answer(status, json.loads(text), headers)
+            raise ConnectionError("a 200 came without Hence-Session")
+        try:
+            return Answer(status, decode(text), headers)
+        except ValueError as error:
+            raise ConnectionError(f"a 200 came that is not JSON: {error}") from error
     with contextlib.suppress(ValueError):
-        problem = json.loads(text)
+        problem = decode(text)
         if isinstance(problem, dict) and isinstance(problem.get("code"), str):
             return Answer(status, {"detail": "", **problem}, headers)
     return Answer(status, {"code": f"http_{status}", "detail": text}, headers)
