@@ -10,6 +10,7 @@ mod evictions;
 mod guards;
 mod late_writes;
 mod misses;
+mod names;
 mod overlays;
 mod receipts;
 mod references;
