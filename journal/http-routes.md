@@ -23,7 +23,7 @@ The runtime checks the response before the commit. Checking only in the gateway 
 
 The first plan hashed all the arguments into the receipt. But senders sign each attempt anew and proxies add headers, so a true retry would have got 409. Headers are now left out of the fingerprint, and of a computed guard's first name.
 
-That opens a hole for keys that can be guessed, such as an order's number: a forger could send the key first with a bad signature, and the true sender would get the saved 401. Calls refuse such keys, but a webhook's sender cannot be told what to send. So such a key is replaced by a hash of the whole request.
+That opens a hole for keys that can be guessed, such as an order's number: a forger could send the key first with a bad signature, and the true sender would get the saved 401. Calls refuse such keys, but a webhook's sender cannot be told what to send. So such a key was replaced by a hash of the whole request. [That has since changed](naming-a-routes-receipt.md).
 
 ## Cost
 

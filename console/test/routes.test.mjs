@@ -52,6 +52,17 @@ test("a sale that came over HTTP/2 is in the feed, as text", async (t) => {
   }
 });
 
+test("HTTP/2 takes as many cookies as HTTP/1.1, and gets headers that have outer spaces", async (t) => {
+  mkdirSync(join(dir, "cookies"));
+  const answer = `({ headers: { "X-Cookies": " " + headers.cookie.split("; ").length + "\\t" } })`;
+  writeFileSync(join(dir, "cookies/index.js"), `import { route } from "hence"; export const home = route.get("/", (ctx, { headers }) => ${answer});`);
+  hence("deploy", join(dir, "cookies"));
+  const connection = connect(hence("routes", "cookies", "--url"));
+  t.after(() => connection.close());
+  const [head] = await once(connection.request({ cookie: Array.from({ length: 150 }, (_, n) => `c${n}=1`) }), "response");
+  assert.deepEqual([head[":status"], head["x-cookies"]], [204, "150"]);
+});
+
 test("one app's page gets nothing of another's", async (t) => {
   const [first, second] = ["first", "second"].map((name) => {
     mkdirSync(join(dir, name));

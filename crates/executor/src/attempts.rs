@@ -13,6 +13,7 @@ use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 
 use crate::job::{Job, RootKind, Stage};
 use crate::programs::Programs;
+use crate::route_claim::RouteClaim;
 use crate::{claim, fence, old_tokens};
 
 /// The attempt that saves what a run has done. `None` unless the job is a request with an idempotency key.
@@ -39,7 +40,14 @@ pub fn of_run(
     };
     let rerun_within = Attempt::time_to_rerun(now.since(job.since), job.deadline.since(now))
         .filter(|_| job.scope.guard.is_some());
-    Some(Attempt { outcome, purpose, rerun_within, ..question(job, key, programs) })
+    let mut attempt = Attempt { outcome, purpose, rerun_within, ..question(job, key, programs) };
+    if let Some(route) = RouteClaim::beginning(job) {
+        assert!(attempt.writes().is_empty(), "a request for a route has written before its first move");
+        attempt.outcome = route.first_outcome(attempt.outcome);
+    } else if let Some(route) = RouteClaim::of(job) {
+        route.set_apart(programs.namespace(job.scope.code), &mut attempt);
+    }
+    Some(attempt)
 }
 
 fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Programs) -> Commit {
@@ -72,6 +80,13 @@ fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Progr
 /// An attempt that saves nothing.
 pub fn question(job: &Job, key: &IdempotencyKey, programs: &Programs) -> Attempt {
     let namespace = programs.namespace(job.scope.code);
+    let mut question = question_of_call(job, key, namespace);
+    RouteClaim::of(job).into_iter().for_each(|route| route.name_attempt(namespace, &mut question));
+    question
+}
+
+/// The same, with the names that calls have, and that routes have at level 1.
+pub fn question_of_call(job: &Job, key: &IdempotencyKey, namespace: &str) -> Attempt {
     Attempt {
         guard: claim::ledgers_guard(namespace, key, job),
         marks: claim::marks(namespace, key, job),

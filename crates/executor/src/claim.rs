@@ -1,5 +1,5 @@
 //! The hashes that name a mutation and its guard. Every executor must derive the same ones, now and
-//! after an upgrade, so they are part of the disk format.
+//! after an upgrade, so they are part of the disk format. A request for a route has [further ones](crate::route_claim).
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use serde_json::value::RawValue;
 
 use crate::guard_state::FirstGuard;
 use crate::job::{Job, Root, RootKind};
+use crate::route_claim::RouteClaim;
 use crate::{canonical, owner};
 
 const YEAR_2100_MILLIS: u64 = 4_102_444_800_000;
@@ -63,15 +64,25 @@ pub fn claim(namespace: &str, key: &IdempotencyKey, job: &Job) -> Claim {
 
 /// Names the receipt of a client's key under the job's present guard.
 fn name(namespace: &str, key: &str, job: &Job) -> u128 {
-    let (app, guard) = (namespace.as_bytes(), &job.scope.guard.unwrap_or(0).to_le_bytes());
-    let name = match job.scope.caller.scope() {
-        Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
-        None => hash(&[app, guard, key.as_bytes()]),
-    };
+    name_in_scope(namespace, key, job.scope.caller.scope(), job)
+}
+
+/// The same, among the keys of this [scope](Caller::scope).
+pub fn name_in_scope(namespace: &str, key: &str, scope: Option<&str>, job: &Job) -> u128 {
+    let name = first_name(namespace, job.scope.guard, key, scope);
     match job.earlier_visits() {
         Some(0) => name,
         Some(visits) => hash(&[&name.to_le_bytes(), b"visit", &visits.to_le_bytes()]),
         None => counted(name, job.moves.count),
+    }
+}
+
+/// The name of a key's first receipt under a guard.
+fn first_name(namespace: &str, guard: Option<u128>, key: &str, scope: Option<&str>) -> u128 {
+    let (app, guard) = (namespace.as_bytes(), &guard.unwrap_or(0).to_le_bytes());
+    match scope {
+        Some(user) => hash(&[app, guard, key.as_bytes(), user.as_bytes()]),
+        None => hash(&[app, guard, key.as_bytes()]),
     }
 }
 
@@ -104,7 +115,13 @@ pub fn marks(namespace: &str, key: &IdempotencyKey, job: &Job) -> Vec<u128> {
             .into_iter()
             .chain(has_salted_name.then(|| salted_name(namespace, key, 0, job)))
     };
-    let imported = former.iter().flat_map(|former| names(former)).map(|name| Claim::mark(namespace, name));
+    // An export does not say which mutations had gained their guards, and so began under none.
+    let unguarded = |namespace: &str| {
+        (job.moves.count == 0 && job.scope.guard.is_some())
+            .then(|| first_name(namespace, None, key, job.scope.caller.scope()))
+    };
+    let imported = former.iter().flat_map(|former| names(former).chain(unguarded(former)));
+    let imported = imported.map(|name| Claim::mark(namespace, name));
     has_salted_name.then(|| names(namespace)).into_iter().flatten().chain(imported).collect()
 }
 
@@ -115,6 +132,9 @@ fn unkeyed_fingerprint(function: &str, arguments: &str) -> u64 {
 /// The fingerprints that earlier releases may have saved in place of this claim's, the latest first: with no salt, with no key
 /// either, and with the arguments as they were spelt.
 pub fn earlier_fingerprints(namespace: &str, claim: Claim, job: &Job) -> Vec<u64> {
+    if let Some(route) = RouteClaim::of(job) {
+        return route.other_fingerprints(namespace, claim.key);
+    }
     let Root { function, arguments, kind, .. } = &job.root;
     let unsalted = match kind {
         RootKind::Request { key: Some(IdempotencyKey::Client { key, salt: Some(_), .. }), .. } => {

@@ -11,7 +11,7 @@ use hence_wire::message::invoke::Refusal;
 use hence_wire::message::watch::Directory;
 use hence_wire::{Io, Moment, Peer};
 
-use crate::attempts::question;
+use crate::attempts::{question, question_of_call};
 use crate::cache_link::CacheLink;
 use crate::call::JobId;
 use crate::claim;
@@ -19,6 +19,7 @@ use crate::ending::Ending;
 use crate::job::{Job, RootKind, Stage};
 use crate::ledger_queues::LedgerQueues;
 use crate::programs::Programs;
+use crate::route_claim::RouteClaim;
 use crate::submission::{Detours, Submission};
 use crate::verdicts::{self, Next};
 use crate::work::Work;
@@ -139,16 +140,31 @@ pub fn submission(
     link: &CacheLink,
     now: Moment,
 ) -> Submission {
-    // A renewal brings what was found there to this release's ledger.
-    let is_due = !matches!(attempt.purpose, Purpose::Renew) && rules::holds(673);
-    let former = claim::former_guard(programs.namespace(job.scope.code), job).filter(|_| {
-        let concerns = |it: &Directory| it.rerouting.is_some_and(|it| it.may_concern(attempt.claim.issued));
-        is_due && link.directory().is_none_or(|directory| concerns(directory))
-    });
-    match former {
-        Some(guard) => Submission::after_asking(guard, attempt, now),
+    let namespace = programs.namespace(job.scope.code);
+    let question = match RouteClaim::beginning(job) {
+        // A renewal brings what was found there to this release's ledger.
+        _ if matches!(attempt.purpose, Purpose::Renew) => None,
+        Some(route) if route.leads_to_level_1(&attempt.outcome) => None,
+        Some(route) => Some(question_of_call(job, &route.key_at_level_1(), namespace)),
+        None => question_before_rerouting(&attempt, job, namespace, link),
+    };
+    match question {
+        Some(question) => Submission::after_asking(question, attempt, now),
         None => Submission::new(attempt, now),
     }
+}
+
+fn question_before_rerouting(
+    attempt: &Attempt,
+    job: &Job,
+    namespace: &str,
+    link: &CacheLink,
+) -> Option<Attempt> {
+    let concerns = |it: &Directory| it.rerouting.is_some_and(|it| it.may_concern(attempt.claim.issued));
+    let guard = claim::former_guard(namespace, job)
+        .filter(|_| rules::holds(673) && link.directory().is_none_or(|directory| concerns(directory)))?;
+    let question = Attempt::new(attempt.claim, attempt.view.clone(), Purpose::Ask);
+    Some(Attempt { guard: Some(guard), marks: attempt.marks.clone(), ..question })
 }
 
 /// Asks whether a request that has yet to run has an outcome: that ledger, or else the first that may have it. An attempt

@@ -31,6 +31,7 @@ use hence_wire::{Address, Io, Moment, SecretTable};
 use crate::call::JobId;
 use crate::guard_state::Standing;
 use crate::job::{Job, Stage};
+use crate::route_claim::RouteClaim;
 use crate::run::Run;
 use crate::work::Work;
 
@@ -120,6 +121,10 @@ impl GuardQueues {
         let (Some(guard), Standing::Outside) = (job.scope.guard, &job.place.standing) else {
             return Ok(true);
         };
+        // It will save only a move, and not in this guard's ledger.
+        if RouteClaim::beginning(job).is_some() {
+            return Ok(true);
+        }
         let is_new = job.place.arrival.is_none();
         let (arrival, is_home) = (*job.place.arrival.get_or_insert(id), job.place.is_home);
         let queue = self.by_guard.entry(guard).or_default();

@@ -21,6 +21,8 @@ pub struct Moves {
     pub visited: Vec<u128>,
     /// Whether its receipt is named by that count, as an earlier release has led it here.
     pub is_named_by_count: bool,
+    /// Whether the first move of a [request for a route](crate::route_claim) has put it among strangers.
+    pub is_strangers: bool,
     /// The guard that it last lacked, and how often that has changed.
     pub needed: Option<u128>,
     pub values: u8,

@@ -31,6 +31,7 @@ use crate::call::CallId;
 use crate::claim;
 use crate::guard_state::FirstGuard;
 use crate::job::Job;
+use crate::route_claim::{NO_GUARD, RouteClaim};
 use crate::work::Work;
 
 /// A value that is new in every run, as a random one is, ends its request after this many.
@@ -80,8 +81,12 @@ impl Job {
         }
     }
 
-    /// The outcome of a request that earlier code has left under another guard than its function's argument names.
+    /// The outcome of a request that earlier code has left under another guard than its function's argument names,
+    /// or of one for a route that has yet to save its first move.
     pub(crate) fn move_to_declared_guard(&self, manifest: &Manifest) -> Option<Outcome> {
+        if let Some(route) = RouteClaim::beginning(self) {
+            return route.first_move(manifest);
+        }
         if self.moves.count == 0 && self.step.is_none() && self.moves.first != FirstGuard::Unguarded {
             return None;
         }
@@ -107,8 +112,13 @@ impl Job {
 
     /// Takes the guard that an outcome names.
     pub(crate) fn follow_move(&mut self, guard: u128, outcome: &Outcome) {
-        let own = &mut self.moves;
-        own.visited.extend(self.scope.guard.replace(guard).filter(|_| !own.is_named_by_count));
+        let (begins_route, own) = (RouteClaim::beginning(self).is_some(), &mut self.moves);
+        if begins_route {
+            own.is_strangers = Failure::is_among_strangers(outcome);
+            self.scope.guard = Some(guard).filter(|&guard| guard != NO_GUARD);
+        } else {
+            own.visited.extend(self.scope.guard.replace(guard).filter(|_| !own.is_named_by_count));
+        }
         own.is_named_by_count = own.count > 0 && Failure::is_unsigned_move(outcome);
         own.count += 1;
     }

@@ -9,7 +9,7 @@
 //!    with an affinity goes to another executor, view and all ([`remote`]), if that one is answering ([`callees`]).
 //!    Guarded callees take [`turns`], and guarded requests wait in [`guard_queues`].
 //! 3. A mutation's outcome and writes become an attempt ([`attempts`]). [`commit`] sends that to the ledger that its key
-//!    picks ([`claim`]), and [`verdicts`] says what follows from the answer.
+//!    picks ([`claim`], [`route_claim`]), and [`verdicts`] says what follows from the answer.
 //!
 //! Those parts share the state in [`work`]: each [`job`] has one [`run`] at a time, which has many a [`call`]. The state imports no part.
 //!
@@ -57,6 +57,7 @@ mod remote;
 mod rerunning;
 mod reruns;
 mod restarts;
+mod route_claim;
 mod run;
 mod run_queue;
 mod secrets;

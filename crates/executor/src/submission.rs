@@ -17,7 +17,8 @@ const DETOUR_STANDS: Duration = Duration::from_secs(2);
 
 pub struct Submission {
     pub attempt: Arc<Attempt>,
-    /// The request's own attempt, while the one above asks [another ledger](hence_wire::rerouting) for its receipt.
+    /// The request's own attempt, while the one above asks for its receipt in [another ledger](hence_wire::rerouting), or
+    /// under [another name](crate::route_claim).
     held: Option<Arc<Attempt>>,
     /// Its size in a message.
     pub bytes: usize,
@@ -55,17 +56,12 @@ impl Submission {
         }
     }
 
-    /// Holds an attempt back until the ledger of this other `guard` has said that it has no receipt for it.
-    pub fn after_asking(guard: u128, attempt: Attempt, now: Moment) -> Submission {
+    /// Holds an attempt back until a `question` has shown that its request has no receipt elsewhere.
+    pub fn after_asking(question: Attempt, attempt: Attempt, now: Moment) -> Submission {
         assert!(
             attempt.writes().is_empty(),
             "a request has written under the guard that stands in for its own"
         );
-        let question = Attempt {
-            guard: Some(guard),
-            marks: attempt.marks.clone(),
-            ..Attempt::new(attempt.claim, attempt.view.clone(), Purpose::Ask)
-        };
         Submission { held: Some(attempt.into()), ..Submission::new(question, now) }
     }
 
@@ -74,10 +70,16 @@ impl Submission {
         self.held.as_ref().unwrap_or(&self.attempt)
     }
 
+    pub fn asks_under_other_name(&self) -> bool {
+        self.own_attempt().claim.key != self.attempt.claim.key
+    }
+
     /// The attempt that was held back, if the verdict says that there is no receipt. It only asks if there may have been one.
     pub fn release(&mut self, verdict: &Verdict, now: Moment) -> Option<Submission> {
         let expiry = match *verdict {
             Verdict::NoReceipt => None,
+            // That receipt is another request's, or has a later level's fingerprint.
+            Verdict::KeyReused if self.asks_under_other_name() => None,
             Verdict::KeyExpired => Some(Expiry::KeyExpired),
             Verdict::Late(time) => Some(Expiry::Late(time)),
             _ => return None,

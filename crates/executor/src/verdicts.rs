@@ -14,6 +14,7 @@ use crate::attempts::{in_place_of, keep_more};
 use crate::claim;
 use crate::job::{Job, RootKind, Stage};
 use crate::restarts::Cause;
+use crate::route_claim::RouteClaim;
 use crate::submission::Submission;
 
 /// A request's outcome, as a ledger has saved it.
@@ -44,6 +45,14 @@ pub enum Next {
 
 /// Takes the verdict of the last ledger that a job's attempt had to go to.
 pub fn next(verdict: Verdict, job: &mut Job, namespace: &str, now: Moment) -> Next {
+    // Level 1's move becomes a route's first, unless that has been saved already.
+    if let (Verdict::Earlier { outcome, .. }, Some(route)) = (&verdict, RouteClaim::beginning(job))
+        && let Some(submission) = job.submission().filter(|it| it.asks_under_other_name())
+        && let Some(Failure::Moved(_)) = Failure::of(outcome)
+    {
+        let outcome = route.first_outcome(outcome.clone());
+        return Next::Replace(Attempt { outcome, ..in_place_of(submission.own_attempt(), Purpose::Renew) });
+    }
     let Stage::Committing(submission) = &mut job.stage else { return Next::Wait };
     let attempt = submission.own_attempt();
     let is_retired = matches!(job.root.kind, RootKind::Request { retired: Some(_), .. });

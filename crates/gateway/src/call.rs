@@ -13,6 +13,7 @@ use hence_wire::{Moment, Table, route};
 use uuid::fmt::Hyphenated;
 
 use crate::credentials::{self, Credential, Keys};
+use crate::route_key::Sent;
 use crate::{Problem, secrets};
 
 /// Deeper arguments would spend a function's stack before it ran.
@@ -68,6 +69,8 @@ pub struct Routed<Part> {
     pub map_version: u64,
     /// Whether the route left `Authorization` to its own code.
     pub is_unchecked: bool,
+    /// Present if the request has a key, and may write.
+    pub sent: Option<Sent<Part>>,
 }
 
 impl<Part> Call<Part> {
@@ -97,6 +100,7 @@ impl<Part> Call<Part> {
                 path: convert(&route.path),
                 map_version: route.map_version,
                 is_unchecked: route.is_unchecked,
+                sent: route.sent.as_ref().map(|sent| sent.map(&mut convert)),
             }),
         }
     }
@@ -125,6 +129,8 @@ pub struct Served {
     pub is_mutation: bool,
     /// Its result describes an HTTP response.
     pub is_route: bool,
+    /// Its call had a credential, and that was checked.
+    pub is_checked: bool,
     /// That of a live query's outcome.
     pub digest: Option<String>,
     /// A live query's time is up, and it has no outcome but the one that its client had.
@@ -144,6 +150,7 @@ impl Served {
             stats,
             is_mutation: false,
             is_route: false,
+            is_checked: false,
             digest: None,
             is_unchanged: false,
         }
@@ -157,7 +164,7 @@ pub(crate) struct Directory {
     pub map: Arc<Map>,
     pub signer: Signer,
     pub keys: Arc<Keys>,
-    salts: Salts,
+    pub salts: Salts,
     /// Of each app that has any.
     secrets: Table<Text, SecretsId>,
 }
@@ -228,6 +235,7 @@ impl Directory {
         credential.check_access(access, call.user.is_some())?;
         // Whoever could guess a key in this shared scope would get its outcome.
         if is_mutation
+            && call.route.is_none()
             && matches!(credential, Credential::None)
             && call.key.is_some_and(|key| key.parse::<Hyphenated>().is_err())
         {
@@ -240,6 +248,10 @@ impl Directory {
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
         let (Session { view: token, seen, maybe_seen, time }, reached) = self.signer.read_all(session)?;
+        let key = is_mutation.then(|| match call.key {
+            Some(key) => self.client_key((name, key), call.route.and_then(|it| it.sent), &caller, date),
+            None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
+        });
         let request = Request {
             busy_guard: None,
             id: 0,
@@ -252,15 +264,7 @@ impl Directory {
             seen: if is_mutation { seen } else { View::default() },
             maybe_seen: if is_mutation { maybe_seen } else { Time::ZERO },
             token,
-            key: is_mutation.then(|| match call.key {
-                Some(key) => IdempotencyKey::Client {
-                    key: key.into(),
-                    sent: Time::ZERO,
-                    former: app.retired.namespaces.clone(),
-                    salt: self.salts.of(key),
-                },
-                None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
-            }),
+            key,
             retired: retired.filter(|_| is_mutation).cloned(),
             // A later attempt may run code that has gained a guard since.
             begins_unguarded: is_mutation

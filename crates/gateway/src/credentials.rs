@@ -104,26 +104,47 @@ impl Keys {
     }
 
     fn is_open(&self, app: &str, function: Option<&str>) -> bool {
-        let Some(app) = self.map.as_ref().and_then(|map| map.apps.get(app)) else { return false };
-        let (functions, retired) = (&app.manifest.functions, &app.retired.mutations);
-        let Some(name) = function else { return functions.values().any(|it| it.access == Access::Anyone) };
-        let access = functions.get(name).map(|it| it.access).or(retired.get(name).map(|it| it.access));
-        matches!(access, Some(Access::Anyone | Access::Unchecked))
+        let Some(name) = function else {
+            let app = self.map.as_ref().and_then(|map| map.apps.get(app));
+            return app
+                .is_some_and(|app| app.manifest.functions.values().any(|it| it.access == Access::Anyone));
+        };
+        matches!(self.access(app, name), Some(Access::Anyone | Access::Unchecked))
     }
 
     /// Whether a request that has been routed to this `function`, perhaps by another map, would be routed alike by this one.
     pub fn still_lead_to(&self, route: Routed<&str>, app: &str, function: &str) -> bool {
-        let Routed { host, method, path, map_version, is_unchecked } = route;
+        let Routed { host, method, path, map_version, is_unchecked, sent } = route;
         let is_same = |found: Found| (found.app.as_str(), found.function.as_str()) == (app, function);
         map_version == self.map_version()
-            || (self.sites.find(host, method, path).is_some_and(|found| found.is_ok_and(is_same))
+            || (self
+                .sites
+                .find(host, method, path, sent.is_some())
+                .is_some_and(|found| found.is_ok_and(is_same))
                 && self.is_unchecked(app, function) == is_unchecked)
     }
 
     /// Whether a route leaves `Authorization` to its own code.
     pub fn is_unchecked(&self, app: &str, route: &str) -> bool {
-        let route = self.map.as_ref().and_then(|map| map.apps.get(app)?.manifest.functions.get(route));
-        route.is_some_and(|route| route.access == Access::Unchecked)
+        self.access(app, route) == Some(Access::Unchecked)
+    }
+
+    /// That of a function, or of a mutation that has been retired.
+    fn access(&self, app: &str, name: &str) -> Option<Access> {
+        let app = self.map.as_ref()?.apps.get(app)?;
+        app.manifest.functions.get(name).map(|it| it.access).or(app
+            .retired
+            .mutations
+            .get(name)
+            .map(|it| it.access))
+    }
+}
+
+/// Whom a request's credential and `Hence-User` name, as [`Caller::scope`] spells that. Nothing is checked, so no map changes it.
+pub(crate) fn claimed_scope(bearer: &str, user: Option<&str>) -> Option<String> {
+    match bearer.split_once('_') {
+        Some(("hk" | "hi", _)) => user.map(String::from),
+        _ => Some(hence_jwt::claimed_subject(bearer).unwrap_or_default()),
     }
 }
 

@@ -36,6 +36,7 @@ mod reach;
 mod refusals;
 mod retries;
 mod rota;
+mod route_key;
 mod routing;
 mod secrets;
 mod sends;

@@ -11,4 +11,4 @@ mod verifier;
 
 pub use key_set::{BadKeySet, algorithm_name, read_key_set};
 pub use verdicts::{TokenHash, Verdicts, hash};
-pub use verifier::{BadJwt, Verified, Verifier};
+pub use verifier::{BadJwt, Verified, Verifier, claimed_subject};

@@ -57,6 +57,17 @@ fn decode<T: DeserializeOwned>(part: &str) -> Result<T, BadJwt> {
     serde_json::from_slice(&json).map_err(|_| BadJwt::Malformed)
 }
 
+/// Two ids that are no valid Unicode must not become one, so such an id counts as none.
+fn subject(claims: &RawValue) -> Option<String> {
+    let all: BTreeMap<String, &RawValue> = serde_json::from_str(claims.get()).ok()?;
+    serde_json::from_str(all.get("sub")?.get()).ok()
+}
+
+/// Whose a token says that it is. Nothing of it is checked.
+pub fn claimed_subject(token: &str) -> Option<String> {
+    subject(&decode::<Box<RawValue>>(token.split('.').nth(1)?).ok()?)
+}
+
 /// Replaces what is no valid Unicode, as in a name that was cut in the middle of an emoji.
 fn lossy(json: &RawValue, depth: u8) -> Option<Value> {
     const MAX_DEPTH: u8 = 8;
@@ -181,11 +192,7 @@ impl Verifier {
         }
         let date =
             |claim: &Value| claim.as_f64().map(|seconds| Time((seconds * 1e6) as u64)).ok_or(BadJwt::Undated);
-        // Two ids that are no valid Unicode must not become one.
-        let id = serde_json::from_str::<BTreeMap<String, &RawValue>>(json.get())
-            .ok()
-            .and_then(|all| serde_json::from_str::<String>(all.get("sub")?.get()).ok());
-        let user = id.and_then(|id| User::new(&id, &claims.to_string()));
+        let user = subject(json).and_then(|id| User::new(&id, &claims.to_string()));
         Ok(Verified {
             user: user.ok_or(BadJwt::Subject)?,
             key: key.fingerprint,

@@ -91,6 +91,11 @@ impl Stream {
         Some(self.socket.peer_addr().ok()?.as_socket()?.ip().to_canonical())
     }
 
+    /// The same of this end.
+    pub fn local_ip(&self) -> Option<IpAddr> {
+        Some(self.socket.local_addr().ok()?.as_socket()?.ip().to_canonical())
+    }
+
     /// Takes it out of its poller's set, so that it can move to another thread.
     pub fn unwatch(&mut self) -> io::Result<()> {
         self.poller.remove(&self.socket)

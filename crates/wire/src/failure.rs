@@ -6,6 +6,7 @@
 use crate::message::invoke::Outcome;
 
 const MARK: char = '\0';
+const AMONG_STRANGERS: &str = " among strangers";
 
 /// Why a function's writes were not applied.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,7 +28,7 @@ impl<'a> Failure<'a> {
 
     pub fn read(text: &'a str) -> Failure<'a> {
         let marked = text.strip_prefix(MARK).and_then(|rest| match rest.split_once(MARK)? {
-            ("", guard) => guard.parse().ok().map(Failure::Moved),
+            ("", guard) => guard.trim_end_matches(AMONG_STRANGERS).parse().ok().map(Failure::Moved),
             (data, message) => Some(Failure::Error { message, data: Some(data) }),
         });
         marked.unwrap_or(Failure::Error { message: text, data: None })
@@ -41,6 +42,16 @@ impl<'a> Failure<'a> {
     /// Whether a move's text has no sign, as in earlier releases. They named the receipt that it leads to in another way.
     pub fn is_unsigned_move(outcome: &Outcome) -> bool {
         matches!(outcome, Outcome::Threw(text) if matches!(Failure::read(text), Failure::Moved(_)) && !text.contains('+'))
+    }
+
+    /// The first move of a request for a route, if its later receipts are named as those of callers with no credential.
+    pub fn strangers_move(guard: u128) -> Outcome {
+        Outcome::Threw(Failure::Moved(guard).encode() + AMONG_STRANGERS)
+    }
+
+    /// Whether a move is [one of those](Failure::strangers_move).
+    pub fn is_among_strangers(a_move: &Outcome) -> bool {
+        matches!(a_move, Outcome::Threw(text) if text.ends_with(AMONG_STRANGERS))
     }
 
     /// Its message and its data.

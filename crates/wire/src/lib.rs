@@ -31,6 +31,7 @@ pub mod message;
 pub mod rerouting;
 pub mod restore;
 pub mod route;
+pub mod route_key;
 pub mod salt;
 mod settings;
 pub mod shape;

@@ -31,9 +31,16 @@ pub fn without_headers(arguments: &str) -> String {
     arguments.rsplit_once(HEADERS_MEMBER).map_or_else(|| arguments.into(), |(rest, _)| format!("{rest}}}"))
 }
 
-/// The routes of one app.
+/// Whether a route's result is a response that refuses its request as malformed or unauthorized.
+pub fn turns_away(result: &str) -> bool {
+    ["[400,", "[401,", "[403,"].iter().any(|status| result.starts_with(status))
+}
+
+/// Some routes of one app.
+///
+/// A router cannot hold a `:name` and a `*name` at the same place. So each method has one for each place of a `*name`.
 #[derive(Default)]
-pub struct Routes([matchit::Router<Text>; METHODS.len()]);
+pub struct Routes([BTreeMap<Option<usize>, matchit::Router<Text>>; METHODS.len()]);
 
 impl Routes {
     /// Adds a function, if it is a route. It fails if the pattern is bad, or matches just what another does.
@@ -48,7 +55,8 @@ impl Routes {
                  without spaces or any of ?#%{{}}, and there may be {MAX_PARAMETERS} names, all different"
             )
         })?;
-        let router = &mut self.0[number_of(method).expect("it has been checked")];
+        let place = pattern.split('/').position(|segment| segment.starts_with('*'));
+        let router = self.0[number_of(method).expect("it has been checked")].entry(place).or_default();
         router.insert(segments.join("/"), function.into()).map_err(|error| match error {
             matchit::InsertError::Conflict { with } => {
                 let other = with.replace("{*", "*").replace('{', ":").replace('}', "");
@@ -58,11 +66,19 @@ impl Routes {
         })
     }
 
-    /// The function for a request, and its parameters. Text in a pattern goes before a parameter.
+    /// The function for a request, and its parameters. From the left, text in a pattern goes before a `:name`, and that before
+    /// a `*name`. A GET route answers HEAD too, unless a HEAD route fits as closely.
     pub fn find<'a, 'p>(&'a self, method: &str, path: &'p str) -> Option<matchit::Match<'a, 'p, &'a Text>> {
-        let find = |method| self.0[number_of(method)?].at(path).ok();
-        find(method).or_else(|| find((method == "HEAD").then_some("GET")?))
+        let methods = [Some(method), (method == "HEAD").then_some("GET")].into_iter().flatten();
+        let routers = methods.filter_map(number_of).flat_map(|number| self.0[number].values());
+        let matches = routers.filter_map(|router| router.at(path).ok());
+        matches.min_by(|one, other| looseness(one.value).cmp(looseness(other.value)))
     }
+}
+
+/// How much each segment of a route's pattern matches.
+fn looseness(function: &str) -> impl Iterator<Item = Option<usize>> {
+    function.split('/').map(|segment| [':', '*'].iter().position(|&sign| segment.starts_with(sign)))
 }
 
 /// The names that a pattern gives to parts of a path.
@@ -95,14 +111,27 @@ impl App {
     pub fn routes(&self) -> impl Iterator<Item = &Text> {
         self.manifest.functions.keys().filter(|name| parts(name).is_some())
     }
+
+    /// The routes that have gone, but whose requests may still be retried. The last to go is first.
+    pub fn retired_routes(&self) -> Vec<&Text> {
+        let mut routes = Vec::from_iter(self.retired.mutations.keys().filter(|name| parts(name).is_some()));
+        routes.sort_by_key(|&name| std::cmp::Reverse(self.retired.mutations[name].version));
+        routes
+    }
 }
 
 impl Map {
-    /// The app that each host leads to. A local address that two apps' names give leads to neither.
+    /// The app that each host leads to. Only a cluster on loopback has local addresses, and one that two apps' names give
+    /// leads to neither.
     pub fn hosts(&self) -> BTreeMap<Text, &Text> {
+        let is_local =
+            self.nodes.values().flat_map(|node| node.roles.values()).any(|it| it.ip().is_loopback());
+        let has_routes = |app: &App| app.routes().next().is_some() || !app.retired_routes().is_empty();
         let mut hosts = BTreeMap::new();
-        for (name, app) in self.apps.iter().filter(|(_, app)| app.routes().next().is_some()) {
-            for host in app.hosts.iter().cloned().chain([local_address(name).to_string().into()]) {
+        for (name, app) in self.apps.iter().filter(|(_, app)| has_routes(app)) {
+            for host in
+                app.hosts.iter().cloned().chain(is_local.then(|| local_address(name).to_string().into()))
+            {
                 hosts.entry(host).and_modify(|owner| *owner = None).or_insert(Some(name));
             }
         }
@@ -126,6 +155,50 @@ mod tests {
         assert_eq!(find("POST", "/users/me"), Some("POST /users/:id"));
         assert_eq!([find("PUT", "/users/me"), find("GET", "/users/"), find("GET", "/users/a/b")], [None; 3]);
         assert_eq!(routes.find("GET", "/files/a/b").unwrap().params.get("path"), Some("a/b"));
+    }
+
+    #[test]
+    fn the_closest_pattern_wins_among_catch_alls_and_between_head_and_get() {
+        let mut routes = Routes::default();
+        for name in [
+            "GET /*all",
+            "GET /:user/feed",
+            "GET /:user/*rest",
+            "GET /me/*rest",
+            "HEAD /:user/feed",
+            "HEAD /*all",
+        ] {
+            routes.add(name).unwrap();
+        }
+        for (method, path, expected) in [
+            ("GET", "/ada", "GET /*all"),
+            ("GET", "/ada/feed", "GET /:user/feed"),
+            ("GET", "/ada/feed/1", "GET /:user/*rest"),
+            ("GET", "/me/feed", "GET /me/*rest"),
+            ("HEAD", "/ada", "HEAD /*all"),
+            ("HEAD", "/ada/feed", "HEAD /:user/feed"),
+            ("HEAD", "/ada/feed/1", "GET /:user/*rest"),
+            ("HEAD", "/me/feed", "GET /me/*rest"),
+        ] {
+            assert_eq!(routes.find(method, path).unwrap().value, expected);
+        }
+        assert!(routes.add("GET /:id/*more").unwrap_err().contains("match the same"));
+    }
+
+    #[test]
+    fn only_a_cluster_on_loopback_serves_routes_at_a_local_address() {
+        use crate::map::{CodeId, Deploy, Manifest, Node, Role, Scale};
+        let manifest =
+            Manifest { functions: [("GET /".into(), Default::default())].into(), ..Manifest::default() };
+        let scale = Scale { min: 0, max: 1, idle: Default::default() };
+        let mut map = Map::new([0; 32], Default::default());
+        map.apps.insert("shop".into(), App::new(Deploy { code: CodeId(1), code_bytes: 0, manifest }, scale));
+        let hosts = ["127.0.0.1:7700", "10.0.0.1:7700"].map(|address| {
+            let roles = [(Role::Controller, address.parse().unwrap())].into();
+            map.nodes.insert(1, Node { roles, ..Node::default() });
+            map.hosts().len()
+        });
+        assert_eq!(hosts, [1, 0]);
     }
 
     #[test]

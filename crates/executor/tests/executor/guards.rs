@@ -47,7 +47,13 @@ pub fn with_salt(
 ) -> Executor {
     let mut executor = start(APP, Limits::default(), io);
     let request = Request {
-        key: Some(IdempotencyKey::Client { key: key.into(), sent: Time::ZERO, former: Vec::new(), salt }),
+        key: Some(IdempotencyKey::Client {
+            key: key.into(),
+            sent: Time::ZERO,
+            former: Vec::new(),
+            route: Default::default(),
+            salt,
+        }),
         arguments: arguments.into(),
         caller: Caller { user: None, is_end_user: true },
         ..query(1, function)
@@ -195,6 +201,7 @@ fn a_retry_that_has_a_receipt_does_not_wait_for_a_turn() {
             key: id.to_string().into(),
             sent: Time::ZERO,
             former: Vec::new(),
+            route: Default::default(),
             salt: None,
         });
         Invoke::Request(Request { key, ..query(id, function) }).into()

@@ -189,8 +189,13 @@ const OLD_TOKEN: &str = "AQAAAAAAD0JAAAAAAQyOAADgBwCDm8mohb1UqKE";
 fn attempt_with(header: &str, function: &str, adds: &Adds, io: &mut Outbox) -> (Executor, u64, Arc<Attempt>) {
     let mut executor = start(APP, Limits::default(), io);
     let Session { seen, maybe_seen, .. } = Signer::new(&[1; 32]).read(header.as_bytes()).unwrap();
-    let key =
-        Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new(), salt: None });
+    let key = Some(IdempotencyKey::Client {
+        key: "k".into(),
+        sent: Time::ZERO,
+        former: Vec::new(),
+        route: Default::default(),
+        salt: None,
+    });
     let request =
         Request { key, token: View::at(Time::from_millis(2000)), seen, maybe_seen, ..query(1, function) };
     executor.receive(CALLER, Invoke::Request(request).into(), io);
@@ -297,8 +302,13 @@ fn attempt_with_a_full_token(io: &mut Outbox) -> (Executor, u64, Arc<Attempt>) {
         executor.receive(Peer::At(address(20)), Append::Fetched(stamp, Some(Arc::new(record))).into(), io);
         token.include(stamp);
     }
-    let key =
-        Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new(), salt: None });
+    let key = Some(IdempotencyKey::Client {
+        key: "k".into(),
+        sent: Time::ZERO,
+        former: Vec::new(),
+        route: Default::default(),
+        salt: None,
+    });
     executor.receive(CALLER, Invoke::Request(Request { key, token, ..query(1, "unhide") }).into(), io);
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };

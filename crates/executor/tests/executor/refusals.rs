@@ -104,6 +104,7 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
             key: "k".into(),
             sent: Time::ZERO,
             former: Vec::new(),
+            route: Default::default(),
             salt: None,
         });
         executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
@@ -136,8 +137,13 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
         const [posts, likes] = ['posts', 'likes'].map((name) => feed(name, { keep: 5 }));
         export const post = mutation((ctx) => [posts, likes].forEach((it) => it.append(ctx, 'id', 1)));";
     let mut executor = start(app, Limits::default(), io);
-    let key =
-        Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new(), salt: None });
+    let key = Some(IdempotencyKey::Client {
+        key: "k".into(),
+        sent: Time::ZERO,
+        former: Vec::new(),
+        route: Default::default(),
+        salt: None,
+    });
     executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "post") }).into(), io);
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
@@ -168,8 +174,13 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
 fn with_a_guarded_attempt(io: &mut Outbox) -> Executor {
     let app = "import { mutation } from 'hence'; export const pay = mutation({ guard: 'id' }, () => 1);";
     let mut executor = start(app, Limits::default(), io);
-    let key =
-        Some(IdempotencyKey::Client { key: "k".into(), sent: Time::ZERO, former: Vec::new(), salt: None });
+    let key = Some(IdempotencyKey::Client {
+        key: "k".into(),
+        sent: Time::ZERO,
+        former: Vec::new(),
+        route: Default::default(),
+        salt: None,
+    });
     executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
@@ -230,6 +241,7 @@ fn with_a_large_and_a_small_attempt(io: &mut Outbox) -> Executor {
             key: function.into(),
             sent: Time::ZERO,
             former: Vec::new(),
+            route: Default::default(),
             salt: None,
         });
         executor.receive(CALLER, Invoke::Request(Request { key, ..query(id, function) }).into(), io);
@@ -265,6 +277,7 @@ fn large_attempts_do_not_pile_up_at_a_leader_that_takes_them_all_from_its_link()
             key: id.to_string().into(),
             sent: Time::ZERO,
             former: Vec::new(),
+            route: Default::default(),
             salt: None,
         });
         executor.receive(CALLER, Invoke::Request(Request { key, ..query(id, "large") }).into(), io);

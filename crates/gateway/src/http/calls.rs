@@ -4,14 +4,16 @@ use std::borrow::Cow;
 use std::net::IpAddr;
 
 use hence_wire::Moment;
+use hence_wire::salt::is_random;
 
 use super::places::WaitingPlaces;
 use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
 use super::response::Reply;
-use super::routes::{Found, key_of_stranger};
+use super::routes::{Found, hash_of_headers, key_at_level_1, name_and_port};
 use super::source::{reading, source};
 use crate::credentials::{self, Credential, Keys};
+use crate::route_key::Sent;
 use crate::{Call, Problem, Routed, Ticket};
 
 /// A ticket is a serial number, then the number of its worker, and then its connection's slot there.
@@ -61,6 +63,12 @@ fn needs_key(&Request { method, path, .. }: &Request) -> bool {
     method == "POST" && (app_and_function(path).is_some() || app_of_session(path).is_some())
 }
 
+/// A proxy's client must not reach an app by naming the address that is only for this machine. `local` is where the proxy has connected.
+fn names_local_address_from_afar(request: &Request, local: Option<IpAddr>) -> bool {
+    let named = || name_and_port(request.host).0.parse::<IpAddr>();
+    request.forwarded_for.is_some() && named().is_ok_and(|address| Some(address) != local)
+}
+
 /// The gateway, as one connection sees it while it takes a step.
 pub struct Calls<'a> {
     pub outbox: &'a mut Outbox,
@@ -69,6 +77,8 @@ pub struct Calls<'a> {
     pub proxies: &'a [ipnet::IpNet],
     pub slot: usize,
     pub peer: Option<IpAddr>,
+    /// See [`Connection::local`](super::connection::Connection::local).
+    pub local: Option<IpAddr>,
     /// Whether the connection [is proven](super::connection::Connection::is_proven).
     pub has_key: bool,
     pub now: Moment,
@@ -119,7 +129,8 @@ impl Calls<'_> {
         let is_own = request.path == "/health" && matches!(request.method, "GET" | "HEAD" | "OPTIONS");
         let found = keys
             .sites
-            .find(request.host, request.method, request.path)
+            .find(request.host, request.method, request.path, request.key.is_some())
+            .filter(|_| !names_local_address_from_afar(request, self.local))
             .or((!is_own).then_some(Err(Problem::NoSuchPath)))?;
         let found = found.map_err(|problem| Stranger { map_version: keys.map_version(), problem });
         Some(found.and_then(|found| {
@@ -134,8 +145,27 @@ impl Calls<'_> {
         let is_checked = !keys.is_unchecked(found.app, found.function);
         let (bearer, user) = if is_checked { (request.bearer, request.user.as_deref()) } else { ("", None) };
         let arguments = &*found.arguments(request, is_checked);
-        let key = request.key.as_deref();
-        let key = key.map(|key| if bearer.is_empty() { key_of_stranger(key, arguments) } else { key.into() });
+        let may_write = !matches!(request.method, "GET" | "HEAD");
+        // Only a write is refused for an empty key.
+        let key = request.key.as_deref().filter(|key| may_write || !key.trim_ascii().is_empty());
+        let sender = key
+            .filter(|_| may_write)
+            .map(|_| credentials::claimed_scope(request.bearer, request.user.as_deref()));
+        let sent = key.zip(sender.as_ref()).map(|(key, sender)| {
+            let is_good = |bearer| keys.identify(found.app, None, bearer, credentials::hash(bearer)).is_ok();
+            let names_sender = sender.as_deref() != Some("");
+            Sent {
+                sender: sender.as_deref(),
+                request: found.hash_of_request(request),
+                headers: if is_random(key) { 0 } else { hash_of_headers(request) },
+                unasked: if !is_checked && names_sender && is_good(request.bearer) {
+                    request.bearer
+                } else {
+                    ""
+                },
+                key_at_level_1: (bearer.is_empty() && !is_random(key)).then(|| key_at_level_1(arguments)),
+            }
+        });
         let tokens = [request.session.as_deref().map(Cow::from), keys.sites.session_in(request.query)];
         let session = tokens.into_iter().flatten().reduce(|first, second| first + "," + second);
         let call = Call {
@@ -147,11 +177,12 @@ impl Calls<'_> {
                 path: request.path,
                 map_version: keys.map_version(),
                 is_unchecked: !is_checked,
+                sent,
             }),
             user,
             arguments,
             session: session.as_deref(),
-            key: key.as_deref(),
+            key,
             ..self.call_from(request, bearer, waiting_since)
         };
         self.outbox.call(self.slot, call)

@@ -67,6 +67,8 @@ enum Version {
 pub struct Connection {
     version: Version,
     pub peer: Option<IpAddr>,
+    /// The address that it has come to, if it is on loopback.
+    pub local: Option<IpAddr>,
     /// It has shown an app's key, so it is more than part of a flood.
     pub is_proven: bool,
     /// It is in its worker's queue of strangers.
@@ -76,21 +78,17 @@ pub struct Connection {
 impl Connection {
     /// Every connection begins so, until it [wants HTTP/2](Connection::wants_http2).
     pub fn http1(stream: Stream, now: Moment) -> Connection {
-        Connection {
-            peer: stream.peer_ip(),
-            version: Version::Http1(Box::new(Http1::new(stream, now))),
-            is_proven: false,
-            awaits_turn: false,
-        }
+        Connection::new(stream, |stream| Version::Http1(Box::new(Http1::new(stream, now))))
     }
 
     pub fn http2(stream: Stream, unread: Vec<u8>, now: Moment) -> Connection {
-        Connection {
-            peer: stream.peer_ip(),
-            version: Version::Http2(Box::new(Http2::new(stream, unread, now))),
-            is_proven: false,
-            awaits_turn: false,
-        }
+        Connection::new(stream, |stream| Version::Http2(Box::new(Http2::new(stream, unread, now))))
+    }
+
+    fn new(stream: Stream, version: impl FnOnce(Stream) -> Version) -> Connection {
+        let peer = stream.peer_ip();
+        let local = peer.filter(IpAddr::is_loopback).and_then(|_| stream.local_ip());
+        Connection { peer, local, version: version(stream), is_proven: false, awaits_turn: false }
     }
 
     /// What counts against the limit on memory. A user's overhead does not, as the limit on connections bounds that.

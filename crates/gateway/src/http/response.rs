@@ -46,6 +46,8 @@ pub struct Reply<'a> {
     other_headers: Vec<(Cow<'a, str>, Cow<'a, str>)>,
     /// A route has made it, and has chosen its type and which pages may read it.
     is_page: bool,
+    /// See [`Page::stated_length`].
+    stated_length: Option<usize>,
     served: Option<&'a Served>,
     load: Option<u8>,
 }
@@ -60,7 +62,8 @@ impl<'a> Reply<'a> {
         let (status, body) = match &served.outcome {
             _ if served.is_unchanged => (204, Cow::default()),
             Outcome::Returned(result) if served.is_route => {
-                let Some(Page { status, headers: other_headers, body }) = Page::read(result) else {
+                let Some(Page { status, headers: other_headers, body, stated_length }) = Page::read(result)
+                else {
                     return Reply::problem(&Problem::Unavailable);
                 };
                 let served = Some(served);
@@ -69,6 +72,7 @@ impl<'a> Reply<'a> {
                     body,
                     other_headers,
                     is_page: true,
+                    stated_length,
                     served,
                     load,
                     fixed_headers: &[],
@@ -135,10 +139,14 @@ impl<'a> Reply<'a> {
             with_date(|date| add("Date", &[date]));
         }
         let [a, b, c, d] = &mut [itoa::Buffer::new(); 4];
-        if let Some(Served { token, stats, is_mutation, digest, .. }) = self.served {
+        if let Some(Served { token, stats, is_mutation, is_route, is_checked, digest, .. }) = self.served {
             add("Hence-Session", &[token]);
             if *is_mutation {
                 add("Hence-Mutation", &["1"]);
+            }
+            // A balancer may take any call's token for proof of a good credential, but most routes check none.
+            if *is_route && *is_checked {
+                add("Hence-Checked", &["1"]);
             }
             if let Some(digest) = digest {
                 add("Hence-Digest", &[digest]);
@@ -157,8 +165,10 @@ impl<'a> Reply<'a> {
         if self.status != 204 && !self.is_page {
             add("Content-Type", &[if self.status == 200 { JSON } else { PROBLEM }]);
         }
-        if !matches!(self.status, 204 | 304) {
-            add("Content-Length", &[a.format(self.body.len())]);
+        let length =
+            if manner.head_only && self.body.is_empty() { self.stated_length } else { Some(self.body.len()) };
+        if let Some(length) = length.filter(|_| !matches!(self.status, 204 | 304)) {
+            add("Content-Length", &[a.format(length)]);
         }
     }
 

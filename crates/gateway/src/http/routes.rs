@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use hence_causal::{BadToken, Signer};
+use hence_jobs::hash;
 use hence_lattice::Text;
 use hence_wire::Table;
 use hence_wire::map::Map;
@@ -12,7 +13,7 @@ use hence_wire::route::{METHODS, Routes};
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 
-use super::request::{Request, text, unescape};
+use super::request::{Request, number, text, unescape};
 use crate::Problem;
 
 /// The gateway frames a response itself.
@@ -27,18 +28,30 @@ const FRAMING: [&str; 8] = [
     "upgrade",
 ];
 
+/// These headers may differ between a request's tries, and prove nothing of its sender. Each gateway may have its own port.
+const OF_ONE_TRY: [&str; 7] =
+    ["expect", "host", "idempotency-key", "traceparent", "tracestate", "via", "x-request-id"];
+
 /// Every app's routes, under one version of the map.
 #[derive(Default)]
 pub struct Sites {
     apps_by_host: Table<Text, Text>,
-    routes_by_app: Table<Text, Routes>,
+    by_app: Table<Text, Site>,
     signer: Option<Signer>,
+}
+
+struct Site {
+    routes: Routes,
+    /// A retry gets its outcome even if its path has gone since.
+    retired: Routes,
 }
 
 /// The route that a request is for.
 pub struct Found<'a> {
     pub app: &'a Text,
     pub function: &'a Text,
+    /// Without its port, and in lower case.
+    host: &'a Text,
     params: BTreeMap<&'a str, Text>,
 }
 
@@ -47,11 +60,13 @@ impl Sites {
         let mut sites = Sites { signer: Some(Signer::new(&map.secret)), ..Sites::default() };
         for (host, app) in map.hosts() {
             sites.apps_by_host.insert(host, app.clone());
-            sites.routes_by_app.entry(app.clone()).or_insert_with(|| {
-                let mut routes = Routes::default();
+            sites.by_app.entry(app.clone()).or_insert_with(|| {
+                let (mut routes, mut retired) = (Routes::default(), Routes::default());
                 // The deploy has checked them.
                 map.apps[app].routes().for_each(|function| _ = routes.add(function));
-                routes
+                // Of two that match the same paths, this keeps the later.
+                map.apps[app].retired_routes().into_iter().for_each(|function| _ = retired.add(function));
+                Site { routes, retired }
             });
         }
         sites
@@ -62,16 +77,27 @@ impl Sites {
     }
 
     /// `None` if the request is for the gateway itself. Calls and health checks work at every host.
-    pub fn find(&self, host: &str, method: &str, path: &str) -> Option<Result<Found<'_>, Problem>> {
-        let host = host.rsplit_once(':').map_or(host, |(host, _port)| host);
-        let app = self.apps_by_host.get(&Text::from(host.trim_end_matches('.')).to_ascii_lowercase())?;
-        let routes = &self.routes_by_app[app];
+    pub fn find(
+        &self,
+        host: &str,
+        method: &str,
+        path: &str,
+        has_key: bool,
+    ) -> Option<Result<Found<'_>, Problem>> {
+        let (name, port) = name_and_port(host);
+        let (host, app) = self.apps_by_host.get_key_value(&Text::from(name).to_ascii_lowercase())?;
+        // A route may put the header in a link, where `shop.test:@evil.test` would lead elsewhere.
+        if !port.is_empty() && number(port.as_bytes()).is_none_or(|port| port > u16::MAX.into()) {
+            return Some(Err(Problem::BadRequest("Host is not a name with an optional port")));
+        }
+        let Site { routes, retired } = &self.by_app[app];
         let Some(path) = normalize(path) else {
             return Some(Err(Problem::BadRequest("the path is not UTF-8")));
         };
-        if let Some(found) = routes.find(method, &path) {
+        let gone = || retired.find(method, &path).filter(|_| has_key);
+        if let Some(found) = routes.find(method, &path).or_else(gone) {
             let params = found.params.iter().map(|(name, value)| (name, unescape(value).into())).collect();
-            return Some(Ok(Found { app, function: found.value, params }));
+            return Some(Ok(Found { app, function: found.value, host, params }));
         }
         let allowed = Vec::from_iter(METHODS.into_iter().filter(|it| routes.find(it, &path).is_some()));
         match &allowed[..] {
@@ -87,6 +113,12 @@ impl Sites {
         let verdict = self.signer.as_ref()?.read_all(token.as_bytes());
         (!token.is_empty() && !matches!(verdict, Err(BadToken::Foreign))).then_some(token)
     }
+}
+
+/// Splits a `Host` at its first colon. The name loses any final dot.
+pub fn name_and_port(host: &str) -> (&str, &str) {
+    let (name, port) = host.split_once(':').unwrap_or((host, ""));
+    (name.strip_suffix('.').unwrap_or(name), port)
 }
 
 /// Undoes a path's percent-encoding, except that of `%` and `/`, so that its segments stay as they are.
@@ -117,18 +149,10 @@ struct Arguments<'a> {
 impl Found<'_> {
     /// The request as its function's arguments. A credential that the gateway has checked is not among them.
     pub fn arguments(&self, request: &Request, has_checked_credential: bool) -> String {
-        let mut headers = BTreeMap::<Text, Cow<str>>::from([("host".into(), request.host.into())]);
-        request.headers.for_each(|name, value| {
-            let (name, value) = (Text::from(name).to_ascii_lowercase(), text(value).unwrap_or_default());
-            if name == "host"
-                || name.starts_with("hence-")
-                || name == "authorization" && has_checked_credential
-            {
-                return;
-            }
-            let separator = if name == "cookie" { "; " } else { ", " };
-            headers.entry(name).and_modify(|all| all.to_mut().extend([separator, &value])).or_insert(value);
-        });
+        let mut headers = headers_of(request);
+        if has_checked_credential {
+            headers.remove("authorization");
+        }
         let arguments = Arguments {
             method: request.method,
             path: request.path,
@@ -140,16 +164,38 @@ impl Found<'_> {
         };
         serde_json::to_string(&arguments).expect("they are all text")
     }
+
+    /// See [`RouteKey::request`](hence_wire::route_key::RouteKey::request). This is part of the disk format.
+    pub fn hash_of_request(&self, Request { method, path, query, body, .. }: &Request) -> u128 {
+        hash(&[self.host.as_bytes(), method.as_bytes(), path.as_bytes(), query.as_bytes(), body])
+    }
 }
 
-/// The idempotency key of a request with no credential. All such callers share their keys, and a sender may well use one
-/// that others can guess, such as an order's number. That kind names only exact copies of its request, signature and all.
-pub fn key_of_stranger<'a>(key: &'a str, arguments: &str) -> Cow<'a, str> {
-    if hence_wire::salt::is_random(key) {
-        return key.into();
-    }
+/// The headers that a route may see, by their names in lower case.
+fn headers_of<'a>(request: &'a Request) -> BTreeMap<Text, Cow<'a, str>> {
+    let mut headers = BTreeMap::<Text, Cow<str>>::from([("host".into(), request.host.into())]);
+    request.headers.for_each(|name, value| {
+        let (name, value) = (Text::from(name).to_ascii_lowercase(), text(value).unwrap_or_default());
+        if name == "host" || name.starts_with("hence-") {
+            return;
+        }
+        let separator = if name == "cookie" { "; " } else { ", " };
+        headers.entry(name).and_modify(|all| all.to_mut().extend([separator, &value])).or_insert(value);
+    });
+    headers
+}
+
+/// See [`RouteKey::headers`](hence_wire::route_key::RouteKey::headers). This is part of the disk format.
+pub fn hash_of_headers(request: &Request) -> u128 {
+    let mut headers = headers_of(request);
+    headers.retain(|name, _| !FRAMING.contains(&name.as_str()) && !OF_ONE_TRY.contains(&name.as_str()));
+    hash(&Vec::from_iter(headers.iter().flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()])))
+}
+
+/// See [`Sent::key_at_level_1`](crate::route_key::Sent::key_at_level_1).
+pub fn key_at_level_1(arguments: &str) -> uuid::Uuid {
     let hash = *blake3::hash(arguments.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes");
-    uuid::Builder::from_custom_bytes(hash).into_uuid().to_string().into()
+    uuid::Builder::from_custom_bytes(hash).into_uuid()
 }
 
 /// What a route has answered.
@@ -157,6 +203,8 @@ pub struct Page<'a> {
     pub status: u16,
     pub headers: Vec<(Cow<'a, str>, Cow<'a, str>)>,
     pub body: Cow<'a, [u8]>,
+    /// Its own `Content-Length`, which counts only in an answer to HEAD that has no body to measure.
+    pub stated_length: Option<usize>,
 }
 
 #[derive(Deserialize)]
@@ -168,9 +216,17 @@ impl Page<'_> {
         let (status, lines, Borrowed(body), is_base64): (u16, Vec<Borrowed>, _, bool) =
             serde_json::from_str(result).ok()?;
         let (mut headers, mut lines, mut has_type) = (Vec::new(), lines.into_iter(), false);
-        while let Some((Borrowed(name), Borrowed(value))) = lines.next().zip(lines.next()) {
+        let mut stated_length = None;
+        while let Some((Borrowed(name), Borrowed(mut value))) = lines.next().zip(lines.next()) {
+            // HTTP/1.1 ignores outer spaces, and HTTP/2 forbids them.
+            if value.trim_ascii().len() < value.len() {
+                value = value.trim_ascii().to_owned().into();
+            }
             let known = HeaderValue::from_str(&value).ok().and(HeaderName::try_from(&*name).ok())?;
             has_type |= known == http::header::CONTENT_TYPE;
+            if known == http::header::CONTENT_LENGTH {
+                stated_length = number(value.as_bytes());
+            }
             headers.extend((!FRAMING.contains(&known.as_str())).then_some((name, value)));
         }
         if !has_type && !body.is_empty() {
@@ -182,6 +238,25 @@ impl Page<'_> {
             Cow::Borrowed(text) => text.as_bytes().into(),
             Cow::Owned(text) => text.into_bytes().into(),
         };
-        (200..600).contains(&status).then_some(Page { status, headers, body })
+        (200..600).contains(&status).then_some(Page { status, headers, body, stated_length })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::request::{Parsed, Parser};
+    use super::*;
+
+    #[test]
+    fn no_change_alters_the_hashes_that_a_routes_receipts_are_named_by() {
+        let sent =
+            b"POST /a?b HTTP/1.1\r\nHost: A.test:1\r\nSignature: c\r\nVia: d\r\nContent-Length: 1\r\n\r\ne";
+        let Parsed::Whole(request, _) = Parser::default().parse(sent) else { panic!("it is not whole") };
+        let name = &Text::from("a.test");
+        let found = Found { app: name, function: name, host: name, params: BTreeMap::new() };
+        assert_eq!(found.hash_of_request(&request), hash(&[b"a.test", b"POST", b"/a", b"b", b"e"]));
+        assert_eq!(hash_of_headers(&request), hash(&[b"signature", b"c"]));
+        let arguments = r#"{"method":"POST","path":"/a","search":"b","params":{},"query":{"b":""},"body":"ZQ==","headers":{"content-length":"1","host":"A.test:1","signature":"c","via":"d"}}"#;
+        assert_eq!(found.arguments(&request, false), arguments);
     }
 }

@@ -207,6 +207,7 @@ impl Worker {
             proxies: &self.proxies,
             slot,
             peer: connection.peer,
+            local: connection.local,
             has_key,
             now,
             waiting_since,

@@ -121,6 +121,7 @@ fn a_route_that_was_found_by_an_old_map_runs_only_if_the_present_one_leads_there
         });
         rig.run(1000);
         let route = Routed {
+            sent: None,
             host: "example.com",
             method: "GET",
             path: "/files/payroll",

@@ -1,5 +1,7 @@
 //! An app's HTTP routes, and the hosts at which they are served.
 
+use std::net::Ipv4Addr;
+
 use anyhow::{Context, Result, ensure};
 use hence_wire::auth::Access;
 use hence_wire::message::admin::{Edit, Status};
@@ -71,9 +73,11 @@ impl Routes {
 pub fn urls(status: &Status, app: &str) -> Result<Vec<String>> {
     let (address, hosts) = (local_address(app), status.map.hosts());
     let is_its_own = hosts.get(address.to_string().as_str()).is_some_and(|owner| *owner == app);
+    let is_on_loopback = |url: &Url| {
+        url.host_str().is_some_and(|host| host.parse().is_ok_and(|ip: Ipv4Addr| ip.is_loopback()))
+    };
     let local = super::client::gateways(status)?.into_iter().find_map(|gateway| {
-        let mut url =
-            Url::parse(&gateway).ok().filter(|url| is_its_own && url.host_str() == Some("127.0.0.1"))?;
+        let mut url = Url::parse(&gateway).ok().filter(|url| is_its_own && is_on_loopback(url))?;
         url.set_ip_host(address.into()).ok().map(|()| url.origin().ascii_serialization())
     });
     Ok(local

@@ -72,8 +72,12 @@ impl Drop for Balancer {
 /// Each is a literal header, without indexing (RFC 7541).
 fn http2_head(method: &str, path: &str, length: &str) -> Vec<u8> {
     let headers = [(":method", method), (":scheme", "http"), (":path", path), ("content-length", length)];
+    headers.map(|(name, value)| http2_header(name, value)).concat()
+}
+
+fn http2_header(name: &str, value: &str) -> Vec<u8> {
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
-    headers.map(|(name, value)| [vec![0], text(name), text(value)].concat()).concat()
+    [vec![0], text(name), text(value)].concat()
 }
 
 /// Whether the other end has closed it.
@@ -178,6 +182,51 @@ fn a_stranger_that_takes_no_responses_cannot_hold_all_connections_to_gateways() 
     let mut tries = (0..400).inspect(|_| std::thread::sleep(Duration::from_millis(50)));
     assert!(tries.any(|_| strangers.iter().all(is_closed)), "the stranger's requests are still held");
     client.call("nothing", json!({})).ok();
+}
+
+#[test]
+fn a_route_that_checks_no_key_does_not_make_the_balancer_trust_one() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let direct = cluster.deploy(&cluster.write_app("site", include_str!("../apps/site/index.js")));
+    cluster.run("routes site --add-host site.test");
+    let balancer = Balancer::before(&direct.gateways[0]);
+    // Whether, after one request, an address may have 70 under way with this key. They take no bodies, and so never end.
+    let is_trusted = |bearer: &str, path: &str| {
+        let url = format!("http://{}{path}", balancer.address);
+        let ask = || {
+            let request = direct.http.get(&url).header("Host", "site.test").header("Hence-User", "ada");
+            request
+                .header("Authorization", format!("Bearer {bearer}"))
+                .call()
+                .ok()
+                .filter(|it| it.status() == 200)
+        };
+        eventually("the route is served", ask);
+        let head =
+            [http2_head("GET", "/health", "0"), http2_header("authorization", &format!("Bearer {bearer}"))]
+                .concat();
+        let requests = Vec::from_iter((0..70).map(|number| frame(1, 0x05, 2 * number + 1, &head)));
+        let mut socket = balancer.stranger().unwrap();
+        _ = socket.write_all(&[PREFACE, &frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]), &requests.concat()].concat());
+        let mut heads = 0;
+        let mut next_frame = || {
+            let mut head = [0; 9];
+            socket.read_exact(&mut head).ok()?;
+            socket
+                .read_exact(&mut vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize])
+                .ok()?;
+            Some(head[3])
+        };
+        while heads < 70
+            && let Some(kind @ (0..=2 | 4..=6 | 8)) = next_frame()
+        {
+            heads += usize::from(kind == 1);
+        }
+        heads == 70
+    };
+    assert!(is_trusted(&direct.key, "/me"));
+    assert!(!is_trusted("made-up", "/counts/a"));
 }
 
 #[test]

@@ -61,6 +61,23 @@ fn a_used_key_with_no_date_or_a_later_one_gets_410_too() {
 }
 
 #[test]
+fn a_key_stays_used_though_its_mutation_has_gained_a_guard() {
+    let [old, new] = [(); 2].map(|()| Cluster::unstarted());
+    let deploy = |cluster: &Cluster, options: &str| {
+        let code =
+            format!("import {{ mutation }} from 'hence'; export const pay = mutation({options}, () => 1);");
+        cluster.up("--storage 3");
+        cluster.deploy(&cluster.write_app("shop", &code))
+    };
+    let pay = |client: &mut Client, key| client.send("pay", key, json!({"account": "ada"})).status;
+    assert_eq!(pay(&mut deploy(&old, "{}"), "order-1"), 200);
+    old.run("export shop out");
+    let mut client = deploy(&new, "{ guard: 'account' }");
+    succeeds(new.command("import shop").arg(old.scratch.path().join("out/used-keys.jsonl")));
+    assert_eq!(["order-1", "order-2"].map(|key| pay(&mut client, key)), [410, 200]);
+}
+
+#[test]
 fn an_import_spends_no_key_of_another_app_and_leaves_those_that_its_own_has_used() {
     let code = include_str!("../apps/handles/index.ts").replace("\"old\"", "\"new\"");
     let [(old, mut client), (new, mut other)] = [(); 2].map(|()| Cluster::serving_with("--storage 3"));

@@ -73,6 +73,7 @@ mod restarts;
 mod restore_dates;
 mod restores;
 mod retired_keys;
+mod route_retries;
 mod routes;
 mod salts;
 mod sender_threads;

@@ -52,6 +52,10 @@ fn a_route_gets_the_whole_request_and_gives_any_response() {
 
     let head = site.send("HEAD /counts/a", &[], b"");
     assert!(head.body().is_empty() && head.headers()["content-length"] == "1");
+    assert_eq!(site.send("HEAD /files/a?length=5000", &[], b"").headers()["content-length"], "5000");
+    assert!(!site.send("HEAD /files/a", &[], b"").headers().contains_key("content-length"));
+    let named = site.send("POST /counts/named", &[], r#"{"headers": {"Name": " Ada "}}"#.as_bytes());
+    assert_eq!(named.headers()["name"], "Ada");
     assert_eq!(site.send("DELETE /counts/a", &[], b"").headers()["allow"], "GET, HEAD, POST, PATCH");
     assert_eq!(site.json("GET /absent", &[])["code"], "no_such_route");
     assert_eq!(site.json("GET /health", &[])["ready"], true);
@@ -146,9 +150,17 @@ fn each_app_has_hosts_of_its_own_which_a_balancer_passes_on() {
     site.cluster.run("routes other --add-host other.example");
     assert!(site.cluster.refuses("routes other --add-host site.example").contains("cannot share"));
     let balancer = Balancer::with(&site.client.gateways[0], &[]);
+    let local = site.url.trim_start_matches("http://").to_owned();
     site.url = format!("http://{}", balancer.address);
     let at = |host| site.json("GET /counts/a", &[("Host", host)]);
     assert_eq!([at("SITE.example:443"), at("other.example")], [json!(0), json!("other")]);
+    assert_eq!(at(&local)["code"], "not_found", "a local address is not for a balancer's clients");
+    for host in ["site.example:@evil.example", "site.example:1.evil.example", "site.example:99999"] {
+        site.url = site.client.gateways[0].clone();
+        assert_eq!(site.json("GET /counts/a", &[("Host", host)])["code"], "bad_request");
+    }
+    site.url = format!("http://{}", balancer.address);
+    let at = |host| site.json("GET /counts/a", &[("Host", host)]);
 
     let refusal = site.send("POST /counts/a", &[("Host", "site.example")], br#"{"status": 503}"#);
     assert!(refusal.status() == 503 && !refusal.headers().contains_key("access-control-allow-origin"));

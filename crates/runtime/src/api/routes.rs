@@ -157,7 +157,12 @@ fn header_lines(vm: &Vm, headers: Ref) -> Attempt<Js> {
         for index in 0..count {
             let value = if given.get().is_array() { vm.element(given.get(), index)? } else { given.clone() };
             let Some(text) = vm.text(value.get())?.filter(|text| HeaderValue::from_str(text).is_ok()) else {
-                return Err(must_be(vm, ErrorKind::Type, &format!("the header {name}"), "one line of text"));
+                return Err(must_be(
+                    vm,
+                    ErrorKind::Type,
+                    &format!("the header {name}"),
+                    "one line of ASCII text",
+                ));
             };
             bytes += name.len() + text.len();
             if bytes > MAX_HEADER_BYTES || lines.len() == MAX_HEADERS {

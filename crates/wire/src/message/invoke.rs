@@ -146,7 +146,13 @@ pub enum IdempotencyKey {
     /// which the call may have waited until then. So the call's age is at most cluster time less this (rule 85).
     /// It may have been used in the `former` [namespaces](crate::map::Retired::namespaces).
     /// It has a `salt` if it could be guessed.
-    Client { key: Text, sent: Time, former: Vec<Text>, salt: Option<crate::salt::Salt> },
+    Client {
+        key: Text,
+        sent: Time,
+        former: Vec<Text>,
+        salt: Option<crate::salt::Salt>,
+        route: crate::level::Since<2, Option<Box<crate::route_key::RouteKey>>>,
+    },
     /// The client sent none. `floor` is the gateway's when it started the request, so every attempt
     /// is stamped above it.
     Gateway { nonce: u128, floor: Time },

@@ -9,6 +9,7 @@ export const shown = route.get("/counts/:id", async (ctx, { params }) => json(aw
 export const described = route.get("/café/:first/*rest", (ctx, request) => json(request));
 export const echo = route.put("/echo", (ctx, { bytes }) => ({ status: 201, headers: { "Set-Cookie": ["a=1", "b=2"], "Content-Length": "1" }, body: bytes }));
 export const me = route.get("/me", { access: "user" }, (ctx, { headers }) => json([ctx.user.id, headers.authorization]));
+export const sized = route.head("/files/:name", (ctx, { query }) => ({ status: 200, headers: { "Content-Length": query.length } }));
 export const raised = route.patch("/counts/:id", (ctx, { params }) => counts.add(ctx, params.id, 1));
 
 // Writes, and then gives whatever response it was sent.
