@@ -71,21 +71,22 @@ impl Each {
             }
         })?;
         let count = marks.len();
-        let (mut scheduled, mut unsearched, mut failed) = (None, None, 0);
+        let (mut scheduled, mut search) = (None, Search::default());
         wait(&format!("Running {count} jobs"), Duration::MAX, || {
             let mut look = || {
                 reader.status =
                     if scheduled.is_some() { cluster.status() } else { status_after_all_writes(cluster) }?;
                 let least = *scheduled.get_or_insert(reader.status.frontier);
                 ensure!(reader.status.frontier >= least, "the frontier is behind");
-                let is_any_left = is_any_left(&mut reader, &mut unsearched, &is_own);
+                let is_any_left = search.is_any_left(&mut reader, &is_own);
                 scheduled = Some(reader.status.frontier);
                 ensure!(!is_any_left?, "some are left");
-                count_failed(&reader, &is_own).map(|count| failed = count)
+                Ok(())
             };
             let obstacle = look().err().map(|why| why.to_string());
             app_named(&reader.status.map, &self.app).map(|_| obstacle)
         })?;
+        let failed = search.failed;
         ensure!(failed == 0, "{failed} of {count} jobs have failed: see `hence jobs {} --failed`", self.app);
         print(format!("Ran {} for {count} ids of {}", self.function, self.family));
         while !note.has_ended {
@@ -210,43 +211,48 @@ fn list(cluster: &Cluster, family: Family) -> Result<File> {
     Ok(file)
 }
 
-/// A job stays in its pair of buckets, so those that have had none need not be searched again. It may have any date there.
-fn is_any_left(
-    reader: &mut Reader,
-    unsearched: &mut Option<Vec<[Bucket; 2]>>,
-    is_own: impl Fn(Uuid) -> bool,
-) -> Result<bool> {
-    let pairs = match unsearched {
-        Some(pairs) => pairs,
-        None => {
-            let buckets = reader.sizes(Hidden::Jobs)?.into_iter();
-            unsearched.insert(Vec::from_iter(BTreeSet::from_iter(buckets.map(|(bucket, _)| bucket.pair()))))
-        }
-    };
-    while !pairs.is_empty() {
-        let (rest, mut is_found) = (pairs.len().saturating_sub(PAIRS_AT_ONCE), false);
-        let buckets = Vec::from_iter(pairs[rest..].as_flattened().iter().map(|&bucket| (bucket, 0)));
-        reader.scan(Hidden::Jobs, &buckets, |_, name, _| {
-            is_found |= Field::parse(name).is_some_and(|field| is_own(field.job));
-            !is_found
-        })?;
-        if is_found {
-            return Ok(true);
-        }
-        pairs.truncate(rest);
-        let latest = reader.cluster.status()?;
-        if latest.frontier > reader.status.frontier {
-            reader.status = latest;
-        }
-    }
-    Ok(false)
+/// Looks for a run's jobs that wait, and counts those that have failed.
+///
+/// A job stays in its pair of buckets, though a failure or a retry moves it between two families. So a pair is searched in both at
+/// one snapshot, and one that has had none waiting need not be searched again.
+#[derive(Default)]
+struct Search {
+    /// `None` until it has begun.
+    unsearched: Option<Vec<[Bucket; 2]>>,
+    failed: usize,
 }
 
-fn count_failed(reader: &Reader, is_own: impl Fn(Uuid) -> bool) -> Result<usize> {
-    let mut count = 0;
-    reader.scan(Hidden::Failed, &reader.sizes(Hidden::Failed)?, |_, id, _| {
-        count += usize::from(id.parse().is_ok_and(&is_own));
-        true
-    })?;
-    Ok(count)
+impl Search {
+    fn is_any_left(&mut self, reader: &mut Reader, is_own: impl Fn(Uuid) -> bool) -> Result<bool> {
+        let pairs = match &mut self.unsearched {
+            Some(pairs) => pairs,
+            unknown => {
+                let buckets = [reader.sizes(Hidden::Jobs)?, reader.sizes(Hidden::Failed)?].concat();
+                let pairs = BTreeSet::from_iter(buckets.into_iter().map(|(bucket, _)| bucket.pair()));
+                unknown.insert(Vec::from_iter(pairs))
+            }
+        };
+        while !pairs.is_empty() {
+            let (rest, mut is_found, mut failed) = (pairs.len().saturating_sub(PAIRS_AT_ONCE), false, 0);
+            let buckets = Vec::from_iter(pairs[rest..].as_flattened().iter().map(|&bucket| (bucket, 0)));
+            reader.scan(Hidden::Jobs, &buckets, |_, name, _| {
+                is_found |= Field::parse(name).is_some_and(|field| is_own(field.job));
+                !is_found
+            })?;
+            if is_found {
+                return Ok(true);
+            }
+            reader.scan(Hidden::Failed, &buckets, |_, id, _| {
+                failed += usize::from(id.parse().is_ok_and(&is_own));
+                true
+            })?;
+            self.failed += failed;
+            pairs.truncate(rest);
+            let latest = reader.cluster.status()?;
+            if latest.frontier > reader.status.frontier {
+                reader.status = latest;
+            }
+        }
+        Ok(false)
+    }
 }

@@ -166,3 +166,53 @@ fn a_second_run_that_is_imported_unfinished_is_waited_for() {
     assert_eq!(early, None, "it has ended while a job was still throwing");
     await_migrated(&mut copy, 100);
 }
+
+#[test]
+fn a_failed_job_that_is_retried_meanwhile_is_waited_for() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --request-limit-s 5");
+    let throwing = |ids: &str| {
+        PRICES.replace("/* fault */", &format!("if ({ids}.includes(+id)) throw new Error('not yet');"))
+    };
+    let mut client = cluster.deploy(&cluster.write_app("app", &throwing("[0, 1]")));
+    client.call("fill", json!([0, 10])).ok();
+    let mut first = cluster.command("each app prices migrate").spawn().unwrap();
+    await_migrated(&mut client, 8);
+    first.kill().and_then(|()| first.wait()).unwrap();
+
+    // Ten tries take over eight minutes, so the job of the id 1 is imported as one that has had them.
+    let mut failed = None;
+    let fail = |line: &str| {
+        let mut line: serde_json::Value = serde_json::from_str(line).unwrap();
+        let mut fields =
+            line["value"].as_object().filter(|_| line["family"] == "$jobs").into_iter().flatten();
+        let Some((name, job)) = fields.find(|(_, job)| job["task"]["arguments"] == r#"{"id":"1"}"#) else {
+            return line.to_string();
+        };
+        let (name, task) = (name.clone(), job["task"].clone());
+        let id: uuid::Uuid = name.split('/').nth(1).unwrap().parse().unwrap();
+        let job =
+            json!({"task": task, "failure": {"steps": 10, "at": 1, "message": "not yet", "data": null}});
+        failed = Some(id);
+        line["value"].as_object_mut().unwrap().remove(&name);
+        let bucket = hence_jobs::queue::Bucket::of(id, false).id();
+        format!("{line}\n{}", json!({"family": "$failed", "id": bucket, "value": {id.to_string(): job}}))
+    };
+    let lines = Vec::from_iter(crate::import_losses::export(&cluster).lines().map(fail));
+    std::fs::write(cluster.scratch.path().join("lines"), lines.join("\n")).unwrap();
+    let mut copy = cluster.deploy(&cluster.write_app("copy", &throwing("[0, 1]")));
+    for command in ["scale copy --max 0", "import copy lines", "scale copy --max 1"] {
+        cluster.run(command);
+    }
+
+    let mut resumed = cluster.command("each copy prices migrate").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    cluster.run(&format!("jobs copy --retry {}", failed.unwrap()));
+    cluster.deploy(&cluster.write_app("copy", &throwing("[1]")));
+    await_migrated(&mut copy, 9);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let early = resumed.try_wait().unwrap();
+    cluster.deploy(&cluster.write_app("copy", PRICES));
+    resumed.wait().unwrap();
+    assert!(early.is_none_or(|status| !status.success()), "it has succeeded while a job was still throwing");
+}
