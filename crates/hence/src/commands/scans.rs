@@ -1,6 +1,6 @@
 //! Going through some families' keys at a snapshot that has every write so far.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hence_causal::Time;
 use hence_store::{Page, Scan, ScanFailure};
 use hence_wire::message::admin::Status;
@@ -33,6 +33,16 @@ pub fn status_after_all_writes(cluster: &Cluster) -> Result<Status> {
     Ok(status)
 }
 
+/// Refuses a status whose frontier is no snapshot of the cluster's data. Stores would find every key empty there.
+pub fn check_snapshot(status: &Status) -> Result<()> {
+    ensure!(status.map.restoring.is_none(), "the cluster's restore has not finished");
+    ensure!(
+        status.frontier > Time::ZERO,
+        "some ledger has not served since the controllers started; see `hence status`"
+    );
+    Ok(())
+}
+
 /// Has `take` take each page, at the frontier of `status`.
 pub fn scan(
     cluster: &Cluster,
@@ -40,6 +50,7 @@ pub fn scan(
     selection: Selection,
     mut take: impl FnMut(Page) -> Result<()>,
 ) -> Result<()> {
+    check_snapshot(status)?;
     let outcome = |scan: &mut Scan| match scan.take_pages().into_iter().try_for_each(&mut take) {
         Ok(()) => scan.outcome().map(|outcome| Ok(outcome.map_err(Interrupted)?)),
         Err(error) => Some(Err(error)),

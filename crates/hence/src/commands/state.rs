@@ -11,6 +11,7 @@ use hence_wire::message::read::Want;
 use serde_json::json;
 
 use super::call::SESSION;
+use super::scans::check_snapshot;
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, table, wait};
 
@@ -100,6 +101,7 @@ impl State {
 
 /// Reads at the frontier of a status.
 pub fn look_up(cluster: &Cluster, status: &Status, wants: Vec<Want>) -> Result<Vec<Value>> {
+    check_snapshot(status)?;
     cluster
         .run(hence_store::Lookup::of_all(status, wants), |machine| machine.values())?
         .map_err(|why| anyhow!(why))
@@ -110,11 +112,15 @@ pub fn status_after_calls(cluster: &Cluster) -> Result<Status> {
     let tokens = crate::cluster::read_file(&cluster.dir.join(SESSION))?.unwrap_or_default();
     let mut status = cluster.status()?;
     let seen = Signer::new(&status.map.secret).read(tokens.as_bytes()).unwrap_or_default().view.ceiling();
-    wait("Catching up with `hence call`", CATCH_UP, || {
-        if status.frontier < seen {
+    let obstacle = |status: &Status| {
+        let behind = (status.frontier < seen).then(|| "the frontier is behind `hence call`".into());
+        check_snapshot(status).err().map(|why| why.to_string()).or(behind)
+    };
+    wait("Catching up", CATCH_UP, || {
+        if obstacle(&status).is_some() {
             status = cluster.status()?;
         }
-        Ok((status.frontier < seen).then(|| "the frontier is behind".into()))
+        Ok(obstacle(&status))
     })?;
     Ok(status)
 }

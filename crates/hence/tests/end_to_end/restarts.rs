@@ -104,3 +104,13 @@ fn with_the_setting_every_write_under_way_at_the_restart_counts_once() {
     assert_eq!(client.read(json!([["counter.get", "writes"]])), json!([acknowledged.load(Relaxed)]));
     cluster.wait_until_whole();
 }
+
+#[test]
+fn no_command_finds_the_data_gone_while_a_young_clusters_ledger_waits() {
+    let (cluster, mut client) = Cluster::serving_with("--storage 3");
+    client.write(json!([["counter.add", "paid", 100]]));
+    restart_all_but_one(&cluster);
+    cluster.run_until_it_succeeds("status");
+    let output = cluster.command("state contract counter paid").output().unwrap();
+    assert!(!output.status.success() || output.stdout == b"100\n", "{output:?}");
+}
