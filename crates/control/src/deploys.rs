@@ -50,6 +50,18 @@ pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> 
     Ok(())
 }
 
+/// Refuses a mutation with a timer under two names. A timer's state belongs to a name, so it would run twice in each period.
+pub fn check_timers(new: &Manifest) -> Result<(), String> {
+    let twins = new.functions.iter().filter(|(_, it)| it.timer.is_some());
+    match twins.filter_map(|(name, it)| Some((name, it.filed_as.as_ref()?))).next() {
+        None => Ok(()),
+        Some((one, other)) => Err(format!(
+            "{one} and {other} are one mutation with a timer, which would run twice in each period: export it under \
+             one name. To rename a job's function that has a timer, first give the timer a mutation of its own"
+        )),
+    }
+}
+
 /// Leads each name of a mutation to its others, and so too the names that led to it after earlier renamings.
 fn note_aliases(app: &mut App, new: &Manifest) {
     let aliases = &mut app.retired.aliases;

@@ -65,7 +65,7 @@ pub fn must_wait(writes: &[Write], map: &Map) -> bool {
 }
 
 /// Refuses a field of `$jobs` that no request could have written. A step removes only the field that its job should have.
-/// It also refuses a request that `app` could not send, as that would use up its tries.
+/// It also refuses a job that `app` could not run or send, as that would use up its tries.
 pub fn check_waiting(app: &App, id: &str, name: &str, json: &str) -> Result<(), String> {
     if Bucket::with_id(id).is_none() {
         return old_expiries::check(id, name, json);
@@ -75,9 +75,20 @@ pub fn check_waiting(app: &App, id: &str, name: &str, json: &str) -> Result<(), 
         format!("{name:.80} is no job's name: that is a date of 16 digits, a lower-case UUID and a step, with / between")
     })?;
     let Stored { task, .. } = check_job(id, field.job, &[false, true], json)?;
-    let Some(exchange) = Exchange::of(&task.function, &task.arguments) else { return Ok(()) };
-    let prepared = exchange.request.prepare(&app.secrets, &app.origins);
-    prepared.map(drop).map_err(|why| format!("the job {} has a request to send, but {why}", field.job))
+    let (job, exchange) = (field.job, Exchange::of(&task.function, &task.arguments));
+    if let Some(Err(why)) = exchange.as_ref().map(|it| it.request.prepare(&app.secrets, &app.origins)) {
+        return Err(format!("the job {job} has a request to send, but {why}"));
+    }
+    let is_known = |name: &Text| {
+        hence_wire::index::is_reserved(name)
+            || app.manifest.functions.get(app.present_name(name)).is_some_and(|it| it.mutation)
+    };
+    match exchange.map_or(Some(task.function), |it| it.then.map(|(function, _)| function)) {
+        Some(name) if !is_known(&name) => Err(format!(
+            "the job {job} needs a mutation named {name:?}. If that was renamed, deploy it under both names first"
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// The same for a field of `$failed`.

@@ -2,7 +2,9 @@ use hence_causal::Time;
 use hence_control::{Controller, code_id};
 use hence_follow::Uplink;
 use hence_registry::{Registry, Request, Response};
-use hence_wire::map::{AppKey, Function, Manifest, Node, Role};
+use hence_wire::backup::Target;
+use hence_wire::level::Since;
+use hence_wire::map::{AppKey, Function, Manifest, Node, Role, Timer};
 use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply, Ticket};
 use hence_wire::message::control::{Amendment, Control};
 use hence_wire::message::invoke::{Bundle, Invoke};
@@ -395,4 +397,31 @@ fn machines_that_are_off_do_not_hold_the_date_back_though_the_others_disagree() 
         cluster.world.run_for(ms(4000));
         assert!(hence_wire::clock::agree(cluster.gateway(0).uplink.pulse().date, hence_simnet::GENESIS));
     }
+}
+
+#[test]
+fn a_late_start_or_stop_of_one_backup_leaves_another_running() {
+    let mut cluster = Cluster::start();
+    let (keep, renew_after) = (ms(1000), ms(1000));
+    let start = |id: u64| {
+        let to = format!("/backups/{id}");
+        Edit::Backup(Some(Target { id, to, access: None, label: id, keep, renew_after, hold_bytes: 1 }))
+    };
+    cluster.edit(0, start(2)).unwrap();
+    for late in [start(1), Edit::StopBackup(Since(1))] {
+        assert!(matches!(cluster.edit(0, late), Err(Declined::Invalid(_))));
+    }
+    assert_eq!(cluster.edit(0, Edit::StopBackup(Since(2))).unwrap().backup, None);
+}
+
+#[test]
+fn a_timer_is_not_deployed_under_two_names() {
+    let bill = Function { mutation: true, timer: Some(Timer::Every(1000)), ..Function::default() };
+    let charge = Function { filed_as: Some("bill".into()), ..bill.clone() };
+    let manifest = Manifest {
+        functions: [("bill".into(), bill), ("charge".into(), charge)].into(),
+        ..Manifest::default()
+    };
+    let refusal = Cluster::start().edit(0, deploy("one", manifest));
+    assert!(matches!(refusal, Err(Declined::Invalid(why)) if why.contains("twice in each period")));
 }

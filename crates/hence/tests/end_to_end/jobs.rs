@@ -422,3 +422,21 @@ fn a_remove_with_only_seen_throws_in_a_job() {
     cluster.deploy(&cluster.write_app("roles", source)).call("later", json!({})).ok();
     eventually("it has thrown", || cluster.run("logs roles").contains("would remove nothing").then_some(()));
 }
+
+#[test]
+fn an_import_takes_the_job_of_a_renamed_function_only_once_the_code_has_its_old_name() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let source = "import { counter, mutation, query } from 'hence';
+        const sent = counter('sent');
+        export const notify = mutation((ctx) => sent.add(ctx, 'ada', 1));
+        export const count = query((ctx) => sent.get(ctx, 'ada'));";
+    let mut client = cluster.deploy(&cluster.write_app("mail", source));
+    std::fs::write(cluster.scratch.path().join("lines"), line_of_job(2, "remind", json!({}), 0)).unwrap();
+    cluster.run("scale mail --max 0");
+    assert!(cluster.refuses("import mail lines").contains("under both names"));
+    cluster.deploy(&cluster.write_app("mail", &format!("{source} export {{ notify as remind }};")));
+    cluster.run("import mail lines");
+    cluster.run("scale mail --max 1");
+    eventually("the job has run", || (client.call("count", json!({})).ok() == 1).then_some(()));
+}

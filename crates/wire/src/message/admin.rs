@@ -178,7 +178,7 @@ pub enum Edit {
     Finalise(crate::level::Level),
     /// Says that every store and ledger has what the backup held.
     EndRestore,
-    /// Starts, changes or stops the continuous backup.
+    /// Starts or changes the continuous backup, unless one runs elsewhere. Below level 2, `None` stops whichever runs.
     Backup(Option<crate::backup::Target>),
     /// Adds a node, or updates the one of that name. Its id is in the reply's map. Its `tenure` is the last that its
     /// folder had, and no lower than its id was then, or zero if the folder is new. A controller that replaces another
@@ -192,6 +192,8 @@ pub enum Edit {
     Remove {
         node: NodeId,
     },
+    /// Stops the backup with this id, unless another runs.
+    StopBackup(crate::level::Since<2, u64>),
 }
 
 impl Edit {

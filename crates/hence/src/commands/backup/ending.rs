@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use hence_wire::backup::Target;
-use hence_wire::map::Role;
+use hence_wire::level::{Level, Since};
+use hence_wire::map::{Map, Role};
 use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::control::Detail;
 
@@ -111,10 +112,16 @@ pub fn stop(cluster: &Cluster, force: bool) -> Result<()> {
             obstacle(&held_up)
         );
     }
-    cluster.edit(Edit::Backup(None))?;
+    end(cluster, &status.map, target)?;
     let lack = if waits { "" } else { "; it may be behind, and lack the latest writes" };
     print(format!("Stopped backing up to {}{lack}", target.to));
     Ok(())
+}
+
+/// Stops this backup, and fails if another has taken its place.
+pub fn end(cluster: &Cluster, map: &Map, target: &Target) -> Result<()> {
+    let edit = if map.level >= Level(2) { Edit::StopBackup(Since(target.id)) } else { Edit::Backup(None) };
+    cluster.edit(edit).map(drop)
 }
 
 /// If a cluster that is about to be stopped has a backup, stops its gateways and waits until the backup has all that they have

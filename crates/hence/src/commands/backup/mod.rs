@@ -128,7 +128,7 @@ impl Start {
         cluster.edit(Edit::Backup(Some(target.clone())))?;
         if let Some(failure) = catch_up(cluster, &target, Duration::MAX)?.as_ref().map(obstacle) {
             ensure!(running.is_none(), "the backup is held up: {failure}");
-            cluster.edit(Edit::Backup(None))?;
+            ending::end(cluster, &status.map, &target)?;
             bail!("no backup was started: {failure}");
         }
         print(format!("Backing up to {to}"));
