@@ -74,8 +74,13 @@ impl Pool {
         let wanted = wanted.clamp(*self.limits.machines.start(), *self.limits.machines.end());
         let kept = self.recent_peak(wanted, present, now);
 
+        let up = BTreeSet::from_iter(listed.iter().filter(|(_, is_up)| *is_up).map(|(it, _)| &it.name));
         for _ in kept..present {
-            let staying = self.own.values_mut().filter(|(_, state)| *state == State::Joined(now));
+            let staying = self
+                .own
+                .iter_mut()
+                .filter(|(name, (_, state))| matches!(state, State::Joined(_)) && up.contains(name));
+            let staying = staying.map(|(_, machine)| machine);
             let Some((zone, state)) = staying.max_by_key(|(zone, _)| by_zone[zone]) else { break };
             *state = State::Unwanted(now);
             by_zone.entry(zone.clone()).and_modify(|count| *count -= 1);
@@ -118,7 +123,8 @@ impl Pool {
         let names = BTreeSet::from_iter(listed.iter().map(|(machine, _)| &machine.name));
         self.own.retain(|name, (_, state)| *state != State::Released || names.contains(name));
         for (machine, is_up) in listed.iter().filter(|(machine, _)| machine.name.starts_with(&self.prefix)) {
-            let found = (machine.zone.clone(), State::Starting(now));
+            // One that is listed has joined, even if it is down now. So it is not on its way.
+            let found = (machine.zone.clone(), State::Joined(now));
             let (_, state) = self.own.entry(machine.name.clone()).or_insert(found);
             if *is_up && matches!(state, State::Starting(_) | State::Joined(_)) {
                 *state = State::Joined(now);

@@ -86,3 +86,15 @@ fn commands_that_fail_are_tried_again_after_a_rest() {
     assert_eq!(rig.want(2, 100), (1, 1));
     assert_eq!(rig.listed.len(), 2);
 }
+
+#[test]
+fn after_a_restart_a_dead_machine_does_not_stand_in_for_its_replacement() {
+    let mut rig = Rig::new();
+    rig.want(2, 2);
+    rig.listed[1].1 = false;
+    assert_eq!(rig.want(2, 2), (1, 0));
+    rig.pool = Rig::pool();
+    assert_eq!(rig.want(2, 200), (0, 0));
+    assert_eq!(rig.want(2, 200), (0, 1));
+    assert!(rig.listed.iter().all(|(_, is_up)| *is_up));
+}
