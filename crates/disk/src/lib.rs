@@ -32,7 +32,7 @@ pub use direct::{Extent, open_direct, read_directly, read_from_device, read_pati
 pub use folders::{make_folder, sync_path};
 pub use format::Format;
 pub use salvage::{Patience, is_read_error, read_salvaging};
-pub use space::{Ballast, Volume, folder_bytes, is_full, punch_hole, wait_for_room};
+pub use space::{Ballast, Volume, folder_bytes, free_bytes, is_full, punch_hole, wait_for_room};
 
 /// Direct reads must be aligned to this, in memory and in the file.
 const BLOCK_BYTES: usize = 4096;

@@ -122,7 +122,8 @@ impl Ballast {
     }
 }
 
-fn free_bytes(folder: &File) -> io::Result<u64> {
+/// The bytes that are free on an open folder's file system.
+pub fn free_bytes(folder: &File) -> io::Result<u64> {
     // SAFETY: all zeroes is a valid `statvfs`, and the call writes only to it.
     let (failed, stats) = unsafe {
         let mut stats: libc::statvfs = std::mem::zeroed();

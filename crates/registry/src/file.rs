@@ -137,8 +137,7 @@ impl Backend for Folder {
         if self.code(id).is_ok_and(|stored| stored.is_some()) {
             return self.sync_names();
         }
-        let (document, disk) = (document::encode(bundle), rustix::fs::statvfs(&self.0)?);
-        let free = disk.f_bavail * disk.f_frsize;
+        let (document, free) = (document::encode(bundle), hence_disk::free_bytes(&File::open(&self.0)?)?);
         if free < document.len() as u64 + RESERVED_BYTES {
             let (path, free, reserved) = (self.0.display(), free >> 20, RESERVED_BYTES >> 20);
             let problem = format!("{path} has {free} MiB free, and {reserved} MiB are kept for failovers");

@@ -5,6 +5,8 @@
 
 use std::error::Error as _;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -54,7 +56,7 @@ pub struct Bucket {
     prefix: Path,
     runtime: &'static Runtime,
     turns_of_rows: Arc<Semaphore>,
-    patience: Duration,
+    patience: Patience,
 }
 
 #[derive(Debug)]
@@ -96,7 +98,7 @@ impl Bucket {
         Ok(Bucket {
             store: store.with_http_connector(Direct(client)).build().map_err(explain)?,
             prefix,
-            patience,
+            patience: Patience { limit: patience, has_answered: Arc::default() },
             runtime: RUNTIME.as_ref().map_err(io::Error::kind)?,
             turns_of_rows: Arc::new(Semaphore::new(ROWS_AT_ONCE)),
         })
@@ -152,7 +154,7 @@ impl Storage for Bucket {
 
     fn begin_read(&self, name: &str) -> Pending<Vec<u8>> {
         let (store, path) = (self.store.clone(), self.path(name));
-        self.begin(persist(self.patience, move || read(store.clone(), path.clone())))
+        self.begin(self.patience.clone().persist(move || read(store.clone(), path.clone())))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -161,10 +163,10 @@ impl Storage for Bucket {
 
     fn begin_list(&self, folder: &str) -> Pending<Vec<String>> {
         let (store, path, prefix, patience) =
-            (self.store.clone(), self.path(folder), self.prefix.clone(), self.patience);
+            (self.store.clone(), self.path(folder), self.prefix.clone(), self.patience.clone());
         self.begin(async move {
             let found =
-                persist(patience, || within(LISTING_TIMEOUT, store.list_with_delimiter(Some(&path)))).await?;
+                patience.persist(|| within(LISTING_TIMEOUT, store.list_with_delimiter(Some(&path)))).await?;
             let paths = found.objects.into_iter().map(|object| object.location).chain(found.common_prefixes);
             // A console makes a folder as an empty object of that name.
             let names = paths
@@ -215,22 +217,31 @@ async fn read(store: AmazonS3, path: Path) -> io::Result<Vec<u8>> {
     Ok(within(time_for(object.meta.size), object.bytes()).await?.into())
 }
 
-/// Calls again while the server is silent or busy, for `patience` from the first time that it is.
-async fn persist<T, F: Future<Output = io::Result<T>>>(
-    patience: Duration,
-    call: impl Fn() -> F,
-) -> io::Result<T> {
-    let mut failing_since = None;
-    loop {
-        let outcome = call().await;
-        let may_pass =
-            |error: &io::Error| matches!(error.kind(), ErrorKind::TimedOut | ErrorKind::ResourceBusy);
-        if !outcome.as_ref().is_err_and(may_pass)
-            || failing_since.get_or_insert_with(Instant::now).elapsed() >= patience
-        {
-            return outcome;
+/// How long a bucket's reads are tried again while its server is silent, busy or away.
+#[derive(Clone)]
+struct Patience {
+    limit: Duration,
+    /// Until it has, a server that cannot be reached is more likely to be misnamed than to be restarting.
+    has_answered: Arc<AtomicBool>,
+}
+
+impl Patience {
+    async fn persist<T, F: Future<Output = io::Result<T>>>(self, call: impl Fn() -> F) -> io::Result<T> {
+        let mut failing_since = None;
+        loop {
+            let outcome = call().await;
+            let has_answered = self.has_answered.fetch_or(outcome.is_ok(), Relaxed);
+            let may_pass = |error: &io::Error| match error.kind() {
+                ErrorKind::NotConnected => has_answered,
+                kind => matches!(kind, ErrorKind::TimedOut | ErrorKind::ResourceBusy),
+            };
+            if !outcome.as_ref().is_err_and(may_pass)
+                || failing_since.get_or_insert_with(Instant::now).elapsed() >= self.limit
+            {
+                return outcome;
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
         }
-        tokio::time::sleep(RETRY_AFTER).await;
     }
 }
 
@@ -249,12 +260,12 @@ async fn within<T>(limit: Duration, call: impl Future<Output = object_store::Res
 fn explain(error: Error) -> io::Error {
     let cause = root_cause(error.source().unwrap_or(&error));
     let mut causes = std::iter::successors(error.source(), |&it| it.source());
-    let broke_off =
-        causes.any(|it| it.downcast_ref().is_some_and(|it: &HttpError| it.kind() != HttpErrorKind::Connect));
+    let of_http = causes.find_map(|it| it.downcast_ref().map(HttpError::kind));
     let kind = match error {
         Error::NotFound { .. } => ErrorKind::NotFound,
         Error::AlreadyExists { .. } => ErrorKind::AlreadyExists,
-        _ if broke_off || cause.contains("status code: 5") || cause.contains("status code: 429") => {
+        _ if of_http == Some(HttpErrorKind::Connect) => ErrorKind::NotConnected,
+        _ if of_http.is_some() || cause.contains("status code: 5") || cause.contains("status code: 429") => {
             ErrorKind::ResourceBusy
         }
         _ => ErrorKind::Other,
@@ -279,6 +290,22 @@ fn without_answer(cause: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_refused_connection_is_waited_out_once_the_server_has_answered() {
+        let patience = Patience { limit: Duration::from_secs(60), has_answered: Arc::default() };
+        let read = |refusals: u32| {
+            let left = std::cell::Cell::new(refusals);
+            let call = || async {
+                left.get()
+                    .checked_sub(1)
+                    .map(|fewer| left.set(fewer))
+                    .map_or(Ok(()), |()| Err(ErrorKind::NotConnected.into()))
+            };
+            RUNTIME.as_ref().unwrap().block_on(patience.clone().persist(call)).is_ok()
+        };
+        assert_eq!([1, 0, 1].map(read), [false, true, true]);
+    }
 
     #[test]
     fn a_name_is_a_bucket_and_any_prefix() {

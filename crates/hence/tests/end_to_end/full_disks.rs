@@ -287,3 +287,16 @@ fn a_local_cluster_starts_though_its_registrys_disk_is_full() {
     assert_readable(&mut client, 0..1);
     disk.cluster.run("down");
 }
+
+#[test]
+fn a_file_system_with_no_size_is_not_taken_for_a_full_one() {
+    if !has_namespace("--mount", "full_disks::a_file_system_with_no_size_is_not_taken_for_a_full_one") {
+        return;
+    }
+    let cluster = Cluster::unstarted();
+    fs::create_dir_all(cluster.dir()).unwrap();
+    succeeds(Command::new("mount").args(["-t", "tmpfs", "-o", "size=0", "none"]).arg(cluster.dir()));
+    let disk = SmallDisks { folders: vec![cluster.dir()], cluster };
+    disk.cluster.up("--storage 3 --serving 1");
+    disk.cluster.deploy_contract().write(puts(0));
+}
