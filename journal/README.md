@@ -99,6 +99,7 @@ Begin with the first two.
 | [isolating-calls](isolating-calls.md) | A copy-on-write top level for each call |
 | [fixed-top-level](fixed-top-level.md) | Refusing a change to the top level, and which packages may make one |
 | [judging-the-top-level](judging-the-top-level.md) | Judging a call by what it changes, and each thing by who made it |
+| [ids-that-hence-cannot-judge](ids-that-hence-cannot-judge.md) | Why named packages, constants of the top level and the keys of sends are left to the app |
 | [the-webs-globals](the-webs-globals.md) | `crypto`, `URL` and the rest, at no cost to other apps, and how they compare with Node's |
 | [limits-on-functions](limits-on-functions.md) | CPU and memory limits in a shared engine |
 | [bundler](bundler.md) | TypeScript and npm imports from one binary |

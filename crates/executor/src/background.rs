@@ -11,8 +11,9 @@ use hence_jobs::{MAX_JOBS_A_REQUEST, each, steps};
 use hence_lattice::{Json, Write};
 use hence_runtime::Host;
 use hence_wire::failure::Failure;
+use hence_wire::level::Since;
 use hence_wire::map::Manifest;
-use hence_wire::message::dispatch::{Action, Task};
+use hence_wire::message::dispatch::{Action, Progress, Task};
 use hence_wire::message::invoke::Outcome;
 use rand::Rng;
 
@@ -99,7 +100,14 @@ impl Job {
         let guard =
             self.run.manifest.as_ref().and_then(|it| it.functions.get(&task.function)?.guard.as_ref());
         let guard = guard.map(|name| claim::guard(name, &task.arguments, &self.scope.caller));
-        writer.schedule(id, task, guard, at, self.scope.now.as_millis())
+        let (guard, knows_secret) = (guard.map(uuid::Uuid::from_u128), Since(self.scope.knows_secret));
+        writer.schedule_from(
+            id,
+            task,
+            Progress { guard, knows_secret, ..Progress::default() },
+            at,
+            self.scope.now.as_millis(),
+        )
     }
 
     /// The least that its `ctx.now()` may be.
@@ -111,6 +119,7 @@ impl Job {
     pub(crate) fn begin_step(&mut self, manifest: &Manifest) -> Option<Outcome> {
         let step = self.step.as_deref()?;
         self.scope.guard = step.progress.guard.map(|guard| guard.as_u128());
+        self.scope.knows_secret |= step.progress.knows_secret.0;
         self.moves.count = step.progress.moves.into();
         self.moves.values = step.progress.moves;
         match step.action {

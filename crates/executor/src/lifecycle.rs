@@ -172,7 +172,8 @@ impl Executor {
         self.admission.crowding.finished(job, || io.now());
         let outcome = job.outcome_of_run(outcome);
         if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
-            let line = if job.scope.knows_secret { &hence_runtime::without_words(message) } else { message };
+            let is_hidden = job.scope.knows_secret && data.is_some();
+            let line = if is_hidden { &hence_runtime::without_data(message) } else { message };
             let line = RequestId::mark(job.scope.name, &format!("{line}{}", job.run.first.callers));
             (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, &line);
         }

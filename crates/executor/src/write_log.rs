@@ -16,6 +16,16 @@ use smallvec::SmallVec;
 /// A record carries a fan-out's entry once, but every store must make room for it in each feed.
 const MAX_SPREAD_BYTES: usize = 64 << 20;
 
+/// A write to no key. It takes up the place in the log that an ordered id has for its turn.
+pub fn place_holder() -> Write {
+    Write { family: hence_lattice::Family(0), op: Op::Clear, ids: SmallVec::new() }
+}
+
+/// How many of a call's writes lead up to its last ordered id.
+pub fn places_taken(writes: &[Write]) -> usize {
+    writes.iter().rposition(|write| write.ids.is_empty()).map_or(0, |last| last + 1)
+}
+
 /// The size of some writes: in a record, once each key has its own copy, and in memory.
 #[derive(Clone, Copy, Default)]
 struct Weight {

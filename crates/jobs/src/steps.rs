@@ -120,7 +120,24 @@ impl Writer {
 
     /// The write that makes a job. With no date `at` it is due at once.
     pub fn schedule(&self, job: Uuid, task: Task, guard: Option<u128>, at: Option<u64>, now: u64) -> Write {
-        let progress = Progress { guard: guard.map(Uuid::from_u128), ..Progress::default() };
+        self.schedule_from(
+            job,
+            task,
+            Progress { guard: guard.map(Uuid::from_u128), ..Progress::default() },
+            at,
+            now,
+        )
+    }
+
+    /// The same, for a job that takes over more than a guard.
+    pub fn schedule_from(
+        &self,
+        job: Uuid,
+        task: Task,
+        progress: Progress,
+        at: Option<u64>,
+        now: u64,
+    ) -> Write {
         let field = Field { at: at.map_or(now, |at| at.max(now)), job, step: 0 };
         self.enqueue(field, at.is_some(), task, progress)
     }
@@ -183,7 +200,9 @@ impl Writer {
                 });
                 let successor = match then {
                     Some(then) if next.is_none_or(|next| next.pause.is_none()) => {
-                        Some(self.enqueue(next_field(job, 0), false, then, Progress::default()))
+                        let progress =
+                            Progress { knows_secret: step.progress.knows_secret, ..Progress::default() };
+                        Some(self.enqueue(next_field(job, 0), false, then, progress))
                     }
                     _ => put_off(job, true, again, next),
                 };

@@ -86,6 +86,10 @@ impl Call {
         self.parked = engine.vm.parked().get();
         engine.vm.take_overflow();
         let mut result = result.unwrap_or(Ok(None));
+        // A caller may need a callee's words. Hence's own complaints, which follow, quote nothing of a call's.
+        if result.is_err() && self.role.is_for_client && host.knows_secret(id) {
+            result = result.map_err(Report::without_words);
+        }
         if let Some(complaint) = engine.broken_limit.take_complaint(&engine.vm) {
             result = Err(result.err().unwrap_or_default().saying(complaint));
         }

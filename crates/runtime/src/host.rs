@@ -132,7 +132,7 @@ pub trait Host {
         None
     }
 
-    /// Notes that the call's request has read a secret, so that none of its words is logged from now on.
+    /// Notes that the call's request has read a secret, so that no log and no error shows its words from now on.
     fn note_secret(&mut self, _call: CallId) {}
 
     fn knows_secret(&self, _call: CallId) -> bool {

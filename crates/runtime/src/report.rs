@@ -19,6 +19,7 @@ const THROWN_AT: &str = "thrownAt";
 /// The engine records fewer, but a function may give an error any `stack`.
 const MAX_FRAMES: usize = 64;
 const MAX_CALLERS: usize = 8;
+pub const NOT_SHOWN: &str = "[not shown, as this request has read a secret]";
 
 #[derive(Default)]
 pub struct Report {
@@ -34,6 +35,17 @@ pub struct Report {
 impl Report {
     pub fn saying(self, message: String) -> Report {
         Report { message, data: None, ..self }
+    }
+
+    /// What may leave a request that has read a secret: the type of a built-in error, the places, and an `AppError`'s data, which
+    /// the app means its client to have. No search could find every encoding of a secret in the rest.
+    pub fn without_words(self) -> Report {
+        const TYPES: [&str; 6] =
+            ["AppError: ", "RangeError: ", "ReferenceError: ", "SyntaxError: ", "TypeError: ", "URIError: "];
+        let kind = TYPES.into_iter().find(|kind| self.message.starts_with(kind)).unwrap_or_default();
+        // With no place after it, [`without_data`] could take the end of the data for one.
+        let words = self.data.as_deref().filter(|_| self.place.is_some()).unwrap_or(NOT_SHOWN);
+        Report { message: shorten(format!("{kind}{}", words.trim_matches('"'))), ..self }
     }
 
     /// As an outcome holds it.
@@ -83,7 +95,7 @@ pub fn report_of(engine: &Engine, thrown: Ref) -> Report {
         (Some(name), message) if name != "Error" => format!("{name}: {message}"),
         (_, message) => message,
     };
-    let (place, callers) = match text(THROWN_AT) {
+    let (place, callers) = match text(THROWN_AT).filter(|place| is_place(engine, place)) {
         Some(place) => (Some(place), String::new()),
         None => places(&engine.app.bundle.modules, &text_of(vm.trace(thrown)).unwrap_or_default()),
     };
@@ -118,31 +130,26 @@ pub fn error_from(engine: &Engine, encoded: &str) -> Attempt<Js> {
         }
         None => vm.error(message),
     };
-    let Some((message, place)) = message_and_place(report) else {
+    let Some((message, place)) = message_and_place(engine, report) else {
         return error(report);
     };
     let error = error(message)?;
     vm.install(error.get(), THROWN_AT, vm.string(place)?).map(|()| error)
 }
 
-fn message_and_place(report: &str) -> Option<(&str, &str)> {
-    let is_place = |place: &str| place.rsplit_once(':').is_some_and(|(_, line)| line.parse::<u32>().is_ok());
-    report.strip_suffix(')')?.rsplit_once(" (at ").filter(|(_, place)| is_place(place))
+fn message_and_place<'a>(engine: &Engine, report: &'a str) -> Option<(&'a str, &'a str)> {
+    report.strip_suffix(')')?.rsplit_once(" (at ").filter(|(_, place)| is_place(engine, place))
 }
 
-/// What is logged of a [`Report`] once its request has read a secret: the type of a built-in error, and the place. No search
-/// could find every encoding of a secret in the rest.
-pub fn without_words(report: &str) -> String {
-    const TYPES: [&str; 6] =
-        ["AppError: ", "RangeError: ", "ReferenceError: ", "SyntaxError: ", "TypeError: ", "URIError: "];
-    let kind = TYPES.into_iter().find(|kind| report.starts_with(kind)).unwrap_or_default();
-    let place = message_and_place(report).map(|(_, place)| place.into());
-    Report {
-        message: format!("{kind}[not shown, as this request has read a secret]"),
-        place,
-        ..Report::default()
-    }
-    .to_string()
+/// Whether it is a line of one of the app's files. A place is shown where words are not, so no other text may pass for one.
+fn is_place(engine: &Engine, text: &str) -> bool {
+    let is_file = |file| engine.app.bundle.modules.iter().any(|it| it.name.split('?').next() == Some(file));
+    text.rsplit_once(':').is_some_and(|(file, line)| line.parse::<u32>().is_ok() && is_file(file))
+}
+
+/// What is logged of an `AppError` that has been through [`Report::without_words`].
+pub fn without_data(report: &str) -> String {
+    format!("AppError: {NOT_SHOWN}{}", report.rfind(" (at ").map_or("", |at| &report[at..]))
 }
 
 /// As `console.log` prints it.

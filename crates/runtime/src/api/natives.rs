@@ -153,7 +153,7 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
         Native::DeclareLiteral => declare::literal(engine, arguments),
         Native::Script => globals::script(engine, argument(0)),
         Native::Require => vm.require(argument(0)),
-        Native::Fail => Err(engine.break_limit(vm.display(argument(0))?)),
+        Native::Fail => context::fail(engine, argument(0)),
         Native::PromiseAll => globals::promise_all(engine, this, argument(0)),
         Native::LocaleCompare => collation::locale_compare(vm, this, argument(0)),
         Native::Web(method) => method(&web::Arguments { engine, values: arguments }),

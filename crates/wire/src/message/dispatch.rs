@@ -66,7 +66,7 @@ pub struct Task {
 }
 
 /// What a job's earlier steps have left for the next. It is stored as JSON, under these names.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
 pub struct Progress {
     /// The guard that the step is taken under, whatever its function now declares. This type has 128 bits that JSON keeps.
     pub guard: Option<Uuid>,
@@ -74,6 +74,25 @@ pub struct Progress {
     pub moves: u8,
     /// How many times running the function has thrown.
     pub tries: u32,
+    /// Whether the request that scheduled it had read a secret, which its arguments may then hold.
+    #[serde(default)]
+    pub knows_secret: crate::level::Since<2, bool>,
+}
+
+/// JSON has `knows_secret` only if it is true, so every other job is stored as it always was. A message cannot leave a field out.
+impl Serialize for Progress {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        use serde::ser::SerializeStruct;
+        let has_flag = self.knows_secret.0 || !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("Progress", 3 + usize::from(has_flag))?;
+        fields.serialize_field("guard", &self.guard)?;
+        fields.serialize_field("moves", &self.moves)?;
+        fields.serialize_field("tries", &self.tries)?;
+        if has_flag {
+            fields.serialize_field("knows_secret", &self.knows_secret)?;
+        }
+        fields.end()
+    }
 }
 
 /// One change of a job's or a timer's stored state, which is one record.

@@ -12,7 +12,7 @@ fn nothing_prints_a_secret_even_if_a_function_logs_or_throws_it() {
     assert_eq!(key.call("reveal", name.clone()).ok(), "hunter2 \"and\"\nhunter3");
 
     let mut printed = cluster.refuses(&format!("call club leak {name}"));
-    assert!(printed.contains("bad key [secret TOKEN]"), "{printed}");
+    assert!(printed.contains("[not shown") && !printed.contains("bad key"), "{printed}");
     printed += &eventually("the lines are logged", || {
         Some(cluster.run("logs club"))
             .filter(|it| it.lines().any(|line| line.contains("error") && line.contains("leak: [not shown")))
@@ -82,4 +82,40 @@ fn a_request_that_has_read_a_secret_logs_only_places_and_types() {
             .filter(|log| lines.iter().all(|it| log.matches(it).count() >= 6))
     });
     assert!(!log.contains("2retnuh"), "{log}");
+}
+
+#[test]
+fn no_error_and_no_job_of_a_request_that_has_read_a_secret_shows_its_words() {
+    let (cluster, _) = club();
+    let source = r#"import { AppError, mutation, query } from "hence";
+        const token = (ctx) => [...ctx.secret("TOKEN")].reverse().join("");
+        export const error = query((ctx) => { throw new TypeError(token(ctx)); });
+        export const text = query((ctx) => { throw `no answer (at ${token(ctx)}:5432)`; });
+        export const callee = query((ctx) => ctx.call(text, {}));
+        export const marked = query((ctx) => { throw Object.assign(new Error(), { thrownAt: token(ctx) + ":1" }); });
+        export const caught = query((ctx) => ctx.call(error, {}).catch((it) => it.message));
+        export const note = mutation((ctx, copy) => { console.log(copy); throw new RangeError(copy); });
+        export const pass = mutation((ctx, copy) => ctx.schedule(note, copy));
+        export const plan = mutation((ctx) => ctx.schedule(pass, token(ctx)));
+        export const told = query((ctx) => { throw new AppError(token(ctx)); });"#;
+    let mut client = cluster.deploy(&cluster.write_app("club", source));
+    set_secret(&cluster, "TOKEN", "hunter2");
+    let mut printed = ["error", "text", "callee", "marked"]
+        .map(|it| client.call(it, json!({})).thrown().to_owned())
+        .concat();
+    assert!(
+        printed.contains("TypeError: [not shown, as this request has read a secret] (at index.ts:3)"),
+        "{printed}"
+    );
+    assert_eq!(client.call("caught", json!({})).ok(), "TypeError: 2retnuh");
+    assert!(
+        cluster.refuses("call club told").contains("AppError: 2retnuh"),
+        "its data is meant for the client"
+    );
+    client.call("plan", json!({})).ok();
+    printed += &eventually("the job has failed", || {
+        Some(cluster.run("logs club --lines 50"))
+            .filter(|it| it.contains("RangeError") && it.contains("told: AppError"))
+    });
+    assert!(!printed.contains("2retnuh"), "{printed}");
 }
