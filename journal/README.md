@@ -21,6 +21,7 @@ Begin with the first two.
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
 | [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
 | [expiry-in-values](expiry-in-values.md) | Dates as a part of values, judged at the request's time |
+| [late-dates](late-dates.md) | What becomes of a request that crosses a key's date, so that expired data never comes back |
 | [fences-and-old-expiries](fences-and-old-expiries.md) | How late a run may be saved, and how earlier releases' expiries are converted |
 | [unseen-pauses](unseen-pauses.md) | Confirming a lease by other machines' clocks |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |

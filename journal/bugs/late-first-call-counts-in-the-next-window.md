@@ -1,6 +1,6 @@
 # A late first call counts in the next window
 
-An independent check found this in a record of the guide's rate limit, and then repeated it with no fault. It is open.
+An independent check found this in a record of the guide's rate limit, and then repeated it with no fault. It is fixed.
 
 ## What happens
 
@@ -20,9 +20,11 @@ Nothing makes the late call run again, as `executor/src/fence.rs` lets the date 
 The second way had two more faults. It reused the field that keeps the time of the latest date, and so dropped a rule that 6e8331e6 documents: a date changes nothing if it had passed when the key was given a later one. We took that rule for a bug.
 Going by the later date's stamp in its place failed 1 seed of 100 under `--focus dates`, probably because a request's time can be below the stamp of a write that it has seen. CI ran no seeds with that focus, and now does.
 
-## What should work
+## The fix
 
-- **Fence, and then look.** Fence the first attempt at its date. If it comes too late, read the key's date in the run's view, and send the same writes again if there is one. Run again only if there is none.
-- **Or keep when a life was first dated in a field of its own,** and drop only the late record's own writes. That changes the format, and `Change` must then not join those writes to the next record's.
+The executor [looks up](../late-dates.md) the key's date. If the key has the call's own date already, a late add expires with that window, as before. Otherwise the run must be saved before its own date, or run again.
+A function may outlast its date every time. So from the third run on, the executor reads the key once that date has passed. If nobody has dated it since, the add has expired and is left out. If somebody has, the call runs again.
+No write is dropped from a key that others have kept alive, which is what the second way did.
 
-`lattice/tests/lives.rs` has the expected failure, and a test of each loss above.
+It costs a lookup for each call, and a rerun for a first call that straddles a window's end.
+Tests: `a_late_first_call_is_not_counted_in_the_next_window_however_often_it_is_late` and `a_slow_call_counts_in_a_key_that_others_keep_alive`. `lattice/tests/lives.rs` has a test of each loss above.

@@ -7,7 +7,9 @@ use fastrand::Rng;
 use hence_cache::{Cache, Limits, Reader, Region};
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::feed::Lead;
-use hence_lattice::{Change, Count, Family, Key, Kind, Op, Order, Origin, Part, Selector, Text, Value};
+use hence_lattice::{
+    Change, Count, Dating, Family, Key, Kind, Op, Order, Origin, Part, Selector, Text, Value,
+};
 use hence_wire::message::read::{Fill, Want};
 use hence_wire::message::watch::Changes;
 
@@ -71,7 +73,15 @@ impl Model {
             _ if self.rng.u16(..300) == 0 => Op::Clear,
             _ if self.has_dates && self.rng.u16(..600) == 0 => Op::Expire(hence_lattice::Life::RETIRED),
             _ if self.has_dates && self.rng.u8(..20) == 0 => {
-                Op::Expire(Time(self.now + self.rng.u64(..2000)))
+                let at = Time(self.now + self.rng.u64(..2000));
+                let ended = Dating::Ended(Time(self.now.saturating_sub(self.rng.u64(..20))));
+                let ops = [
+                    Op::Expire(at),
+                    Op::Date(Dating::Renew(at)),
+                    Op::Date(Dating::Begin(at)),
+                    Op::Date(ended),
+                ];
+                ops[self.rng.usize(..ops.len())].clone()
             }
             Kind::Register => Op::Assign((!removes).then_some(json)),
             Kind::Versions => Op::Revise(json),

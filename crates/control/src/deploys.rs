@@ -11,14 +11,16 @@
 //!   kind is part of every key, and each append drops the entries beyond its `keep`.
 //! - Rule 311: a higher `keep` is announced in one map, and its code goes live in a later one, once the
 //!   ledger nodes have noted it. They then keep a request of the old code, which may be held up, from cutting the feed.
-//! - Rule 671: new code may compute other values for its guards. So ledgers take no guarded attempt of earlier code once
-//!   they hear of it, and none of the new until a controller or a later map says when all of them had heard.
+//! - Rule 671: new code may have new guards, or compute other values for them. So ledgers take no attempt that earlier code
+//!   may have guarded otherwise once they hear of it, and no guarded one of the new until a controller or a later map says
+//!   when all of them had heard.
+//! - Rule 674: the same goes for the writes to a feed that has become ordered, or to a family that has become retirable.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
 
 use hence_causal::Time;
-use hence_lattice::{Kind, Text};
+use hence_lattice::{Kind, Order, Text};
 use hence_wire::Moment;
 use hence_wire::map::{
     App, CodeId, Declaration, Deploy, GuardChange, Manifest, Map, Retired, RetiredMutation,
@@ -118,12 +120,14 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
         retired.families.entry(name.clone()).or_insert_with(|| family.clone());
     }
 
+    let mut changes_guards = app.manifest.computes_guards() || new.manifest.computes_guards();
     for (name, function) in &new.manifest.functions {
         let Some(before) = retired.mutations.remove(name) else { continue };
         let change = if !function.mutation {
             format!("make the mutation {name} a query, so a retry would not get its first outcome")
         } else if before.guard.is_none() || retired.once_unguarded.contains(name) {
             retired.once_unguarded.extend(function.guard.is_some().then(|| name.clone()));
+            changes_guards |= function.guard != before.guard;
             continue;
         } else if function.guard != before.guard {
             let describe =
@@ -142,7 +146,13 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
     let (mut losses, mut flags) = (Vec::new(), String::new());
     for (name, family) in &new.manifest.families {
         retired.announced.remove(name);
-        match retired.families.remove(name).and_then(|before| loss(name, &before, family)) {
+        let before = retired.families.remove(name);
+        let is_now_ordered =
+            family.order == Order::Ranked && before.as_ref().is_some_and(|it| it.order != family.order);
+        let is_now_retirable =
+            new.manifest.retirable.0.contains(name) && !app.manifest.retirable.0.contains(name);
+        retired.has_new_options.0 |= is_now_ordered || (is_now_retirable && before.is_some());
+        match before.and_then(|before| loss(name, &before, family)) {
             None => {}
             Some(_) if allow_loss.contains(name) => *retired.losses.entry(name.clone()).or_default() += 1,
             Some(lost) => {
@@ -158,7 +168,7 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
             losses.join("; and ")
         ));
     }
-    if retired.guard_change.is_some() || app.manifest.computes_guards() || new.manifest.computes_guards() {
+    if retired.guard_change.is_some() || changes_guards || retired.has_new_options.0 {
         retired.guard_change = Some(GuardChange::Begun(version));
     }
     let replaced = Deploy {
@@ -221,6 +231,7 @@ impl GuardChanges {
         let mut draft = map.clone();
         for app in draft.apps.values_mut().filter(|app| begun(app).is_some()) {
             app.retired.guard_change = Some(GuardChange::Done(time));
+            app.retired.has_new_options.0 = false;
         }
         Some(draft)
     }

@@ -8,13 +8,14 @@ use hence_causal::rules;
 use hence_lattice::{Family, Op, Write};
 use hence_wire::Moment;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::{Attempt, Commit, GuardedCode, Purpose};
+use hence_wire::message::append::{Attempt, CodeOfRun, Commit, Purpose};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 
+use crate::guard_state::FirstGuard;
 use crate::job::{Job, RootKind, Stage};
 use crate::programs::Programs;
 use crate::route_claim::RouteClaim;
-use crate::{claim, fence, old_tokens};
+use crate::{claim, dating, old_tokens};
 
 /// The attempt that saves what a run has done. `None` unless the job is a request with an idempotency key.
 pub fn of_run(
@@ -51,26 +52,28 @@ pub fn of_run(
 }
 
 fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Programs) -> Commit {
-    assert!(job.run.terms.upkeep.end <= writes.len(), "a step's own writes are not among its writes");
+    let count = writes.len();
+    assert!(job.run.terms.upkeep.end <= count, "a step's own writes are not among its writes");
     assert!(
         job.scope.unsaved.is_empty() || job.scope.guard.is_some(),
         "it has read unsaved writes with no guard"
     );
-    hence_lattice::put_dates_first(&mut writes);
-    let has_run_under_guard =
-        job.scope.guard.is_some() && job.step.as_ref().is_none_or(|it| it.action.runs_function());
+    dating::prepare(&mut writes, &job.run, job.scope.now, job.scope.view.snapshot());
+    let added = writes.len() - count;
+    let upkeep = &job.run.terms.upkeep;
+    let has_run = job.step.as_ref().is_none_or(|it| it.action.runs_function());
+    // Nothing tells a scheduled job whether its function has always had its guard.
+    let may_have_gained_guard = job.moves.first == FirstGuard::Unguarded || job.step.is_some();
     Commit {
         barrier: job.run.terms.barrier && matches!(outcome, Outcome::Returned(_)),
         now: job.scope.now,
-        fence: fence::of(&writes, &job.run.reads.dates, job.scope.now, job.restarts.is_punctual())
-            .into_iter()
-            .chain(job.fence_of_build())
-            .min(),
-        upkeep: job.run.terms.upkeep.clone(),
-        code: has_run_under_guard.then(|| GuardedCode {
+        fence: job.run.terms.fence.time(),
+        upkeep: upkeep.start + added..upkeep.end + added,
+        code: (has_run && (job.scope.guard.is_some() || !writes.is_empty())).then(|| CodeOfRun {
             app: programs.app.clone(),
             id: job.scope.code,
-            computes_guards: job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
+            guard_may_differ: may_have_gained_guard
+                || job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
         }),
         index_digest: job.run.manifest.as_ref().map(|it| it.index_digest()),
         writes,

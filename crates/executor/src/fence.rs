@@ -1,93 +1,136 @@
 //! How late a run's writes may be saved. An attempt that comes later is refused, and its function runs again at a new time.
 //!
-//! A record's writes are judged against their keys' dates at its request's time, so most lateness is harmless: a write
-//! to a life that has ended meanwhile ends with that life.
+//! A record's writes are judged against their keys' dates at its request's time, so a mere write to a life that has ended
+//! meanwhile ends with that life. These invariants need more. They hold for the dates that the run could see.
 //!
-//! Invariant: **nothing that a run has read from one life of a key is written into the next.** Only a clear or a later date
-//! carries writes into another life. So a run that has read a key, and clears it or writes it with a later date, is saved
-//! before the date that it read. Any other run that depends on a date is saved within [`MAX_LATENESS`] of it, as a later
+//! - **Nothing that a run has read from one life of a key is written into the next.** A run that reads a key and changes it is
+//!   saved before that life ends.
+//! - **A renewal that is saved keeps the value, and no reader has found that gone.** It too is saved before the life ends.
+//! - **No write outlasts its own date by joining a later life.** If its key has that date already, the key's next life turns
+//!   it away. Otherwise the run is saved before that date.
+//!
+//! A function may always take longer than that. So once a request has been late twice, it [looks](Work::after_fence) at what has become
+//! of the keys before it gives up a run. Any run that gives a date is also saved within [`MAX_LATENESS`] of it, as a later
 //! record would not be judged at its own time.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use hence_causal::{Time, View};
+use hence_lattice::{Family, Key, MAX_LATENESS, Tag, Write};
+use hence_wire::dates_read::ALWAYS;
+use hence_wire::message::append::{Attempt, Commit, Purpose};
+use hence_wire::{Moment, SecretSet};
 
-use hence_causal::Time;
-use hence_lattice::{Life, MAX_LATENESS, Op, Tag, Write};
-use hence_wire::dates_read::{ALWAYS, DatesRead};
+use crate::call::JobId;
+use crate::dating;
+use crate::job::Stage;
+use crate::restarts::Cause;
+use crate::run::Run;
+use crate::verdicts::Next;
+use crate::work::Work;
 
-/// The fence of a run at `now` which has read keys with these dates. A [punctual](crate::restarts::Restarts::is_punctual)
-/// one must also be saved before the dates that it gives or replaces, of the keys whose dates it has read. Its answer
-/// does not depend on the others.
-pub fn of(writes: &[Write], read: &DatesRead, now: Time, is_punctual: bool) -> Option<Time> {
-    let is_date = |write: &&Write| matches!(write.op, Op::Expire(_));
-    if read.next_end().is_none() && !writes.iter().any(|write| is_date(&write)) {
-        return None;
-    }
-    let changed = BTreeSet::from_iter(writes.iter().filter(|write| !is_date(write)).flat_map(tags));
-    let grace = if is_punctual { Duration::ZERO } else { MAX_LATENESS };
-    let fences = |write: &Write, tag: Tag| {
-        let times = read.of([tag].into_iter());
-        let until = Some(times.end).filter(|&end| end < ALWAYS.end);
-        let for_read = until.map(|until| match write.op {
-            Op::Clear => until,
-            Op::Expire(at) if at > until && changed.contains(&tag) => until,
-            Op::Expire(_) => until + grace,
-            _ => until + MAX_LATENESS,
-        });
-        let for_date = match write.op {
-            Op::Expire(Life::RETIRED) => None,
-            Op::Expire(at) if at > now && times != ALWAYS => Some(at + grace),
-            Op::Expire(at) => Some(at.max(now) + MAX_LATENESS),
-            _ => None,
+#[derive(Default)]
+pub struct Fence {
+    /// After this time the run cannot count.
+    limit: Option<Time>,
+    /// Times after which it may still count. A [punctual](crate::restarts::Restarts::is_punctual) run has none.
+    dates: Vec<(Key, Time, Whose)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Whose {
+    /// The key's. Others may have renewed it since.
+    Keys,
+    /// The run's own, for a key that had none. Its writes have then expired, unless others have kept the key alive.
+    Runs,
+}
+
+impl Fence {
+    /// That of a run at `now`.
+    pub fn of(writes: &[Write], run: &Run, now: Time, is_punctual: bool) -> Fence {
+        let (mut fence, read) = (Fence::default(), &run.reads.dates);
+        let mut add = |(family, id): (Family, &str), time, whose: Option<Whose>| match whose {
+            Some(whose) if !is_punctual => fence.dates.push((Key { family, id: id.into() }, time, whose)),
+            _ => fence.lower(time),
         };
-        for_read.into_iter().chain(for_date)
-    };
-    writes.iter().flat_map(|write| tags(write).flat_map(|tag| fences(write, tag))).min()
-}
-
-fn tags(write: &Write) -> impl Iterator<Item = Tag> {
-    write.ids.iter().map(|id| Tag::of(write.family, id))
-}
-
-#[cfg(test)]
-mod tests {
-    use hence_lattice::{Family, Kind};
-
-    use super::*;
-
-    /// In seconds, for a run at 100 that has read a key which lasts until 110.
-    fn fence(id: &str, ops: &[Op], is_punctual: bool) -> Option<u64> {
-        let (family, mut read) = (Family::new("app", "carts", Kind::Register), DatesRead::default());
-        read.judge(Tag::of(family, "read"), Some(second(110)), second(100));
-        let writes =
-            Vec::from_iter(ops.iter().cloned().map(|op| Write { family, op, ids: [id.into()].into() }));
-        of(&writes, &read, second(100), is_punctual).map(|it| it.as_millis() / 1000)
-    }
-
-    fn second(seconds: u64) -> Time {
-        Time::from_millis(seconds * 1000)
-    }
-
-    const PUT: Op = Op::Assign(None);
-
-    #[test]
-    fn nothing_that_was_read_from_one_life_is_written_into_the_next() {
-        assert_eq!(fence("read", &[Op::Expire(second(200)), PUT], false), Some(110));
-        assert_eq!(fence("read", &[Op::Clear, PUT], false), Some(110));
-    }
-
-    #[test]
-    fn only_the_first_runs_must_be_in_time_for_a_window_or_a_bare_renewal() {
-        for ops in [&[Op::Expire(second(110)), PUT][..], &[Op::Expire(second(200))]] {
-            assert_eq!([true, false].map(|it| fence("read", ops, it)), [110, 140].map(Some));
+        if read.next_end().is_some() {
+            for name in writes.iter().filter(|write| write.op.date().is_none()).flat_map(dating::names) {
+                let until = read.of([Tag::of(name.0, name.1)].into_iter()).end;
+                if until < ALWAYS.end {
+                    add(name, until, Some(Whose::Keys));
+                }
+            }
         }
+        let Some(lives) = &run.lives else { return fence };
+        for (name, key) in dating::dated_keys(writes) {
+            add(name, key.at.max(now) + MAX_LATENESS, None);
+            let life = lives.of(name).filter(|_| !key.is_cleared).unwrap_or_default();
+            match life.until().filter(|&until| now < until) {
+                Some(until) if until < key.at => add(name, until, Some(Whose::Keys)),
+                until if !key.is_changed || key.at <= now || until == Some(key.at) => {}
+                None if !key.is_cleared => add(name, key.at, Some(Whose::Runs)),
+                _ if is_punctual => add(name, key.at, None),
+                _ => {}
+            }
+        }
+        fence
     }
 
-    #[test]
-    fn other_runs_may_be_late_unless_they_would_be_judged_after_a_date() {
-        assert_eq!(fence("read", &[PUT], true), Some(140));
-        assert_eq!(fence("unread", &[Op::Expire(second(1))], true), Some(130));
-        assert_eq!(fence("unread", &[Op::Expire(second(110)), PUT], true), Some(140));
-        assert_eq!(fence("unread", &[Op::Clear, PUT], true), None);
+    pub fn lower(&mut self, time: Time) {
+        self.limit = Some(self.limit.map_or(time, |limit| limit.min(time)));
     }
+
+    /// The time above which the run's writes must not be stamped.
+    pub fn time(&self) -> Option<Time> {
+        self.limit.into_iter().chain(self.dates.iter().map(|&(_, time, _)| time)).min()
+    }
+}
+
+impl Work {
+    /// What a job does when its ledger has reached `time`, which is past its fence. While it reads its keys, it sends the same
+    /// attempt again, and so comes back here.
+    pub(crate) fn after_fence(&mut self, id: JobId, time: Time, now: Moment) -> Next {
+        let restart = Next::Restart(Cause::PastFence, View::at(time));
+        let fence = self.jobs.get(&id).map(|job| &job.run.terms.fence);
+        let Some(fence) = fence.filter(|fence| fence.limit.is_none_or(|limit| time < limit)) else {
+            return restart;
+        };
+        let snapshot = self.later_snapshot(id, time);
+        let passed = Vec::from_iter(fence.dates.iter().filter(|it| it.1 <= snapshot).map(|it| it.0.clone()));
+        let lives = self.later_lives(id, &passed, snapshot);
+        let Some(job) = self.jobs.get_mut(&id) else { return restart };
+        let (fence, Stage::Committing(submission)) = (&mut job.run.terms.fence, &mut job.stage) else {
+            return restart;
+        };
+        let Some(lives) = lives else {
+            submission.turned_down(now);
+            return Next::Wait;
+        };
+        let mut expired = SecretSet::default();
+        for ((key, date, whose), life) in fence.dates.iter_mut().filter(|it| it.1 <= snapshot).zip(lives) {
+            match (*whose, life.until().filter(|&until| until > snapshot)) {
+                (Whose::Keys, Some(until)) if life.ended() <= job.scope.now => *date = until,
+                (Whose::Keys, _) => {
+                    job.restarts.lead = job.run.terms.next_lead;
+                    return restart;
+                }
+                (Whose::Runs, Some(_)) => return restart,
+                (Whose::Runs, None) => _ = expired.insert(key.clone()),
+            }
+        }
+        fence.dates.retain(|it| it.1 > snapshot);
+        let mut attempt = Attempt::clone(submission.own_attempt());
+        let Purpose::Commit(commit) = &mut attempt.purpose else { return restart };
+        leave_out(&expired, commit);
+        commit.fence = fence.time();
+        Next::Replace(attempt)
+    }
+}
+
+/// Removes all that changes these keys. Their dates stay, and empty them.
+fn leave_out(keys: &SecretSet<Key>, Commit { writes, upkeep, .. }: &mut Commit) {
+    for Write { family, ids, .. } in writes.iter_mut().filter(|write| write.op.changes_contents()) {
+        ids.retain(|id| !keys.contains(&Key { family: *family, id: id.clone() }));
+    }
+    let kept_before = |place| writes.iter().take(place).filter(|write| !write.ids.is_empty()).count();
+    *upkeep = kept_before(upkeep.start)..kept_before(upkeep.end);
+    writes.retain(|write| !write.ids.is_empty());
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use hence_causal::Time;
 use hence_lattice::{Tag, Value};
 use hence_wire::message::read::Want;
 use hence_wire::{SecretSet, codec};
@@ -30,6 +31,8 @@ pub struct Fetches {
     pub fetched: Parts<(Value, Source)>,
     pub fetched_bytes: usize,
     pub reach: Reach,
+    /// The snapshot that these are of, if that is not the run's. Only a run that has ended [looks later](crate::lives).
+    pub later: Option<Time>,
     /// The kind of its first read, until it has had a second.
     pub first_read: Option<ReadKind>,
 }

@@ -17,6 +17,7 @@
 //! attempt. So any of this may be dropped and begun again, here or elsewhere, at any moment.
 
 mod admission;
+mod ahead;
 mod attempts;
 mod background;
 mod batches;
@@ -29,6 +30,7 @@ mod claim;
 mod commit;
 mod crowding;
 mod cut_off;
+mod dating;
 mod decoded;
 mod ending;
 mod executor;
@@ -44,6 +46,7 @@ mod job;
 mod lag;
 mod ledger_queues;
 mod lifecycle;
+mod lives;
 mod memory;
 mod memos;
 mod misses;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{Time, View, rules};
+use hence_causal::{View, rules};
 use hence_lattice::Write;
 use hence_wire::failure::Failure;
 use hence_wire::message::append::{Attempt, CommitTime, Purpose, Verdict};
@@ -20,8 +20,10 @@ use crate::call::JobId;
 use crate::cut_off::PASS_OVER;
 use crate::ending::Ending;
 use crate::executor::Executor;
+use crate::fence::Fence;
 use crate::guard_state::Standing;
 use crate::job::{Job, RootKind, Stage};
+use crate::lives::Lookup;
 use crate::restarts::Cause;
 use crate::run::{FirstCall, Run};
 use crate::submission::Submission;
@@ -168,7 +170,30 @@ impl Executor {
             writes.retain(|write| !write.ids.is_empty());
         }
         let outcome = self.work.limit_jobs(id, outcome, &mut writes);
+        let outcome = self.work.refuse_writes_after_past_dates(id, outcome, &mut writes);
+        self.conclude_job(id, outcome, writes, io);
+    }
+
+    /// The rest of that. It begins again here after waiting for [lives](crate::lives), or for its [time](crate::ahead).
+    pub(crate) fn conclude_job(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
+        let (outcome, mut writes) = match self.work.look_up_lives(id, outcome, writes) {
+            Lookup::Done(outcome, writes) => (outcome, writes),
+            Lookup::Waits => return,
+            Lookup::Needs(view) => return self.restart(id, Cause::CrowdedDates, &view, io),
+        };
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        if !job.restarts.is_punctual() && job.run.terms.next_lead.is_zero() {
+            job.note_length_of_run(io.now());
+        }
+        let is_early = job.is_early(io.now());
+        self.early.extend(is_early.then_some(id));
+        let is_right = if is_early { None } else { self.work.has_guessed_right(id, &writes) };
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        match is_right {
+            Some(true) => {}
+            Some(false) => return self.restart(id, Cause::PastFence, &View::default(), io),
+            None => return job.run.result = Some(Box::new((outcome, writes))),
+        }
         self.admission.crowding.finished(job, || io.now());
         let outcome = job.outcome_of_run(outcome);
         if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
@@ -234,8 +259,21 @@ impl Executor {
         io.send(job.from, message.into());
     }
 
+    /// Goes on with the runs whose time has come.
+    pub(crate) fn release_early(&mut self, io: &mut dyn Io) {
+        for id in std::mem::take(&mut self.early) {
+            if self.work.jobs.get(&id).is_some_and(|job| job.is_early(io.now())) {
+                self.early.push(id);
+            } else if let Some((outcome, writes)) = self.work.take_result(id, false) {
+                self.conclude_job(id, outcome, writes, io);
+            }
+        }
+    }
+
     fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
-        let Some(job) = self.work.jobs.get(&id) else { return };
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        job.run.terms.fence = Fence::of(&writes, &job.run, job.scope.now, job.restarts.is_punctual());
+        job.fence_of_build().into_iter().for_each(|time| job.run.terms.fence.lower(time));
         match attempts::of_run(job, outcome, writes, &self.runner.programs, io.now()) {
             Some(attempt) => self.begin_attempt(id, attempt, io),
             None => self.refuse(id, Refusal::Unavailable, io),
@@ -291,7 +329,12 @@ impl Executor {
             return self.heard_of_receipt(id, verdict, io);
         }
         let namespace = self.runner.programs.namespace(job.scope.code);
-        match self.commits.judged(from, id, (job, namespace), verdict, commit_time, io) {
+        let next = match self.commits.judged(from, id, (job, namespace), verdict, commit_time, io) {
+            Next::Restart(Cause::PastFence, at) => self.work.after_fence(id, at.snapshot(), io.now()),
+            next => next,
+        };
+        let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        match next {
             Next::Wait => {}
             Next::Submit => self.submit(id, io),
             Next::Replace(attempt) => self.replace_attempt(id, attempt, io),
@@ -371,8 +414,7 @@ impl Executor {
         let answer = Answer {
             outcome,
             token,
-            // Its stamp is later.
-            now: Time::ZERO,
+            now: job.scope.now,
             reached: self.work.reached(),
             barrier,
             time_left: job.deadline.since(io.now()),

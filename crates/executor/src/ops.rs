@@ -14,6 +14,7 @@ use crate::write_log::{Index, WriteLog};
 #[derive(Default)]
 pub struct Referenced {
     records: Vec<(Arc<Record>, Index)>,
+    earliest_date: Option<Time>,
     /// The time that the request's own writes, which follow these, will carry.
     pub now: Time,
 }
@@ -36,8 +37,10 @@ impl Referenced {
             let index = Index::of(&record.writes);
             (record, index)
         };
+        let writes = records.iter().chain(unsaved).flat_map(|record| &record.writes);
+        let earliest_date = writes.filter_map(|write| write.op.date()).min();
         let records = records.into_iter().chain(unsaved.iter().cloned()).map(indexed).collect();
-        Referenced { records, now: Time::ZERO }
+        Referenced { records, earliest_date, now: Time::ZERO }
     }
 
     /// That of the request's own writes, which have seen the unsaved records too.
@@ -53,6 +56,18 @@ impl Referenced {
 
     pub fn touches(&self, name: Name) -> bool {
         self.ops(name).next().is_some()
+    }
+
+    /// Whether one of them gives the key a date that had passed at the snapshot.
+    pub fn backdates(&self, name: Name, snapshot: Time) -> bool {
+        self.earliest_date.is_some_and(|at| at <= snapshot)
+            && self.ops(name).any(|(op, _)| matches!(*op, Op::Expire(at) if at <= snapshot))
+    }
+
+    /// The life that they leave a key with, which has this one at the snapshot.
+    pub fn life_after(&self, name: Name, mut life: Life) -> Life {
+        self.ops(name).for_each(|(op, origin)| _ = life.take(op, origin));
+        life
     }
 
     pub fn ops<'a>(&'a self, name: Name<'a>) -> impl Iterator<Item = (&'a Op, &'a Origin)> + Clone {
@@ -113,9 +128,7 @@ impl<'a> Ops<'a> {
 
     /// The life that the session's leave a key with, which has this value at the snapshot.
     pub fn inherited(&self, stored: &Value) -> Life {
-        let mut life = stored.life();
-        self.referenced.ops(self.name).for_each(|(op, origin)| _ = life.take(op, origin));
-        life
+        self.referenced.life_after(self.name, stored.life())
     }
 
     /// The empty value, if any up to a mark is a clear. That at the snapshot is then not needed.

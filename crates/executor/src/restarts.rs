@@ -3,10 +3,11 @@
 //! A restart saves nothing, so it costs only time, and all causes share the time that the request has left. A single call
 //! that begins again on the same view, for what the cache lacked, is a [rerun](crate::reruns).
 
+use std::time::Duration;
+
 /// A request that keeps losing its snapshot may do better on another executor.
 const MAX_LOST_SNAPSHOTS: u8 = 2;
-/// So many runs must be saved before the dates that they give or replace. Then a count is seldom added to a window that is
-/// over, and a renewed key seldom seems absent for a moment. Later runs need not be, as each may outlast some date.
+/// So many runs begin again as soon as they miss their fences. Later ones look for another way, as each may outlast some date.
 const PUNCTUAL_RUNS: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -15,6 +16,8 @@ pub enum Cause {
     LostSnapshot,
     /// It [found a key expired](crate::job::Job::is_behind_dates) that may have been renewed above its snapshot.
     BehindDates,
+    /// Its snapshot is too old for it to [replace](hence_lattice::Life::date_beyond) the dates that it has seen.
+    CrowdedDates,
     /// Its attempt came too late for its [fence](crate::fence).
     PastFence,
     /// Its view lacks something that its ledger requires, such as its guard's last record.
@@ -30,6 +33,8 @@ pub enum Cause {
 pub struct Restarts {
     counts: [u8; Cause::HasReceipt as usize + 1],
     last: Option<Cause>,
+    /// The [lead](crate::ahead) that its next run is to have.
+    pub lead: Duration,
 }
 
 impl Restarts {
@@ -46,7 +51,7 @@ impl Restarts {
         self.last == Some(Cause::BehindDates)
     }
 
-    /// Whether the present run is fenced at every date that it gives or replaces.
+    /// Whether the present run is one of those that never count after their fences.
     pub fn is_punctual(&self) -> bool {
         self.counts[Cause::PastFence as usize] < PUNCTUAL_RUNS
     }

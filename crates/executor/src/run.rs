@@ -3,18 +3,21 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use hence_causal::Time;
-use hence_lattice::{Adds, Family, Selector, Text, Value};
+use hence_lattice::{Adds, Family, Selector, Text, Value, Write};
 use hence_wire::SecretTable;
 use hence_wire::map::Manifest;
-use hence_wire::message::invoke::Refusal;
+use hence_wire::message::invoke::{Outcome, Refusal};
 use hence_wire::message::read::Want;
 use hence_wire::message::wake::ReadSet;
 
 use crate::call::CallId;
 use crate::decoded::Source;
+use crate::fence::Fence;
 use crate::fetches::Fetches;
+use crate::lives::Lives;
 use crate::ops::Referenced;
 use crate::overlay::Parts;
 use crate::tally::Tally;
@@ -33,6 +36,12 @@ pub struct Run {
     /// The dates of the keys that it has read. For a live query, also every key that its calls and their memos have read,
     /// here or elsewhere.
     pub reads: ReadSet,
+    /// Present once its function has returned, if that has given dates.
+    pub lives: Option<Box<Lives>>,
+    /// How far its time is [ahead](crate::ahead) of the clock as it begins.
+    pub lead: Duration,
+    /// What its function has returned and written, while it waits for those lives or for that time.
+    pub result: Option<Box<(Outcome, Vec<Write>)>>,
     /// Whether it builds or sweeps an index.
     pub tends_index: bool,
     pub spared_sweeps: Option<Box<Spared>>,
@@ -61,6 +70,9 @@ pub struct FirstCall {
 #[derive(Default)]
 pub struct Terms {
     pub barrier: bool,
+    pub fence: Fence,
+    /// The lead that another run as long as this one would need.
+    pub next_lead: Duration,
     /// Which of its writes are only its step's own.
     pub upkeep: Range<usize>,
     /// Why its move to another guard was not saved. That stands unless its key has a receipt there.

@@ -93,7 +93,7 @@ impl Change {
             (Some((Op::Assign(held), _)), Op::Assign(value)) => held.clone_from(value),
             (Some((Op::Raise(highest), _)), Op::Raise(number)) if number > highest => *highest = *number,
             (Some((Op::Raise(_), _)), Op::Raise(_)) => {}
-            (_, Op::Insert(_) | Op::Remove(_) | Op::Revise(_) | Op::Expire(_)) => {
+            (_, Op::Insert(_) | Op::Remove(_) | Op::Revise(_) | Op::Expire(_) | Op::Date(_)) => {
                 return self.ops.push((op.clone(), origin.clone()));
             }
             // The other ops do not depend on their writer's view.
@@ -110,8 +110,10 @@ impl Change {
     pub fn applies_to(&self, life: &Life) -> bool {
         self.has_ops()
             && self.joined.is_none_or(|(earliest, latest)| {
+                // Such a date goes by its stamp too.
+                let latest = if self.ops().any(|op| matches!(op, Op::Date(_))) { self.last } else { latest };
                 (self.clears() || life.is_even(earliest, latest))
-                    && !self.ops().any(|op| matches!(op, Op::Expire(at) if *at <= latest))
+                    && !self.ops().filter_map(Op::date).any(|at| at <= latest)
             })
     }
 

@@ -35,7 +35,7 @@ pub use elements::{Element, Elements, Stretch};
 pub use feed::{Feed, Order};
 pub use json::Json;
 pub use key::{Family, Key, Kind, Place, Span, Tag};
-pub use life::{Effect, Life, MAX_LATENESS, put_dates_first};
+pub use life::{Dating, Effect, Life, MAX_LATENESS, put_dates_first};
 pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES, max_value_bytes};
 pub use origin::Origin;
 pub use packed_map::PackedMap;

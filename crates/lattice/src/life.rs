@@ -4,6 +4,11 @@
 //! order the first write whose time has reached the date empties the key and begins its next life. Until then the old
 //! value stays where it is, and readers take it for empty once their own time has reached the date.
 //!
+//! A record is **late** if its request began before the date and it is stamped after. Its writes expire with the old value,
+//! and a later date does not bring that back, as a reader may have found it gone. Only a request that took nothing from the
+//! key may [begin](Dating::Begin) the next life with its late writes. The executor sees to it that a request is late with a
+//! date only if it could not see the one that has passed.
+//!
 //! A key that is **retired** has a last life that ends beyond every date, so all its later writes are late. Only a clear lifts that,
 //! which the runtime refuses to apps that can retire the key.
 //!
@@ -15,7 +20,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Stamp, Time};
+use hence_causal::{LedgerId, Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 
 use crate::{Op, Origin, Write};
@@ -31,6 +36,19 @@ const SEVERAL: LedgerId = Stamp::MAX_LEDGERS as LedgerId - 1;
 struct Date {
     at: Time,
     given_by: Stamp,
+}
+
+/// A date that had not passed when its request gave it, or the end of a life. Earlier levels had only [`Op::Expire`], whose
+/// late date brings the expired value back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename = "Dating, since level 2")]
+pub enum Dating {
+    /// The date of the present life. If the record is late, it does nothing.
+    Renew(Time),
+    /// The same, but if the record is late, this date and its writes go to the next life.
+    Begin(Time),
+    /// The previous life ended then. It follows a clear, which has forgotten that.
+    Ended(Time),
 }
 
 /// When a key expires. The default is that of a key that has never had a date. This is part of the disk format.
@@ -84,6 +102,12 @@ impl Life {
         self.ended
     }
 
+    /// The latest date that a request with this view could not replace. Even one that has seen every record may leave one,
+    /// as three concurrent dates can be told apart only by a snapshot.
+    pub fn date_beyond(&self, view: &View) -> Option<Time> {
+        [self.date, self.rival].into_iter().flatten().find(|it| !view.contains(it.given_by)).map(|it| it.at)
+    }
+
     /// Whether a request at this time finds the key empty.
     pub fn is_over(&self, now: Time) -> bool {
         self.until().is_some_and(|until| until <= now)
@@ -131,60 +155,79 @@ impl Life {
             *self = Life::imported(Life::RETIRED);
             return Effect::Restarts;
         }
-        let now = origin.time();
+        let (now, saved) = (origin.time(), origin.saved());
+        let crosses = matches!(*op, Op::Date(Dating::Begin(at)) if at > saved);
         // A date covers all the writes of the record that gives it, even if it has passed.
-        let ended = self.date.filter(|date| date.at <= now && date.given_by != origin.stamp);
-        if let Some(date) = ended {
-            *self = Life { ended: date.at, ..Life::default() };
+        let until = self.date.filter(|date| date.given_by != origin.stamp).map(|date| date.at);
+        let ended = until.filter(|&until| until <= now || (crosses && until < saved));
+        if let Some(ended) = ended {
+            *self = Life { ended, ..Life::default() };
         }
-        if let Op::Expire(at) = *op {
-            self.give(Date { at, given_by: origin.stamp }, origin);
+        let is_late = now < self.ended;
+        match *op {
+            Op::Expire(at) if !is_late => self.give(at, origin),
+            Op::Expire(at) if at > self.ended => {
+                self.ended = Time::ZERO;
+                self.give(at, origin);
+            }
+            Op::Date(Dating::Ended(at)) => self.ended = self.ended.max(at),
+            Op::Date(Dating::Begin(at)) if crosses && is_late => {
+                // Its own stamp must stay, as that lets its writes in.
+                self.date =
+                    Date::merged(self.date, self.rival.take().filter(|it| it.given_by != origin.stamp));
+                self.give(at, origin);
+            }
+            Op::Date(Dating::Begin(at) | Dating::Renew(at))
+                if !is_late && (ended.is_some() || until.is_none_or(|until| saved.min(at) <= until)) =>
+            {
+                self.give(at, origin)
+            }
+            _ => {}
         }
         match op {
             _ if ended.is_some() => Effect::Restarts,
-            Op::Expire(_) => Effect::None,
-            _ if now < self.ended => Effect::None,
+            _ if !op.changes_contents() || (is_late && !self.is_dated_by(origin.stamp)) => Effect::None,
             _ => Effect::Applies,
         }
     }
 
-    fn give(&mut self, new: Date, origin: &Origin) {
-        if origin.time() < self.ended {
-            if new.at <= self.ended {
-                return;
-            }
-            // It was meant to outlast the old life, so its writes join this one.
-            self.ended = Time::ZERO;
-        }
+    fn is_dated_by(&self, stamp: Stamp) -> bool {
+        [self.date, self.rival].into_iter().flatten().any(|date| date.given_by == stamp)
+    }
+
+    fn give(&mut self, at: Time, origin: &Origin) {
         // It had already passed when the key was given a later one.
-        if new.at <= self.dated && self.date.is_some_and(|date| date.given_by != origin.stamp) {
+        if at <= self.dated && self.date.is_some_and(|date| date.given_by != origin.stamp) {
             return;
         }
+        let new = Some(Date { at, given_by: origin.stamp });
         let unseen = |date: Option<Date>| date.filter(|date| !origin.saw(date.given_by));
-        let mut dates = [unseen(self.date), unseen(self.rival), Some(new)];
+        let mut dates = [unseen(self.date), unseen(self.rival), new];
         dates.sort();
-        self.date = dates[2];
-        self.rival = match dates {
-            [Some(a), Some(b), _] => {
-                Some(Date { given_by: Stamp::new(a.given_by.max(b.given_by).time(), SEVERAL), ..b })
-            }
-            [_, only, _] => only,
-        };
-        if self.date == Some(new) {
+        (self.date, self.rival) = (dates[2], Date::merged(dates[1], dates[0]));
+        if self.date == new {
             self.dated = origin.time();
         }
+    }
+}
+
+impl Date {
+    /// One that stands for both. It counts until a request has both in its snapshot, so no key expires early for it.
+    fn merged(later: Option<Date>, earlier: Option<Date>) -> Option<Date> {
+        let (Some(later), Some(earlier)) = (later, earlier) else { return later };
+        Some(Date { given_by: Stamp::new(later.given_by.max(earlier.given_by).time(), SEVERAL), ..later })
     }
 }
 
 /// Moves a request's dates ahead of its other writes, as a date decides whether late writes count. Those of a key that
 /// the request also clears stay where they are.
 pub fn put_dates_first(writes: &mut [Write]) {
-    if !writes.iter().any(|write| matches!(write.op, Op::Expire(_))) {
+    if !writes.iter().any(|write| write.op.date().is_some()) {
         return;
     }
     let clears = writes.iter().filter(|write| write.op == Op::Clear);
     let cleared = BTreeSet::from_iter(clears.flat_map(|it| it.ids.iter().map(|id| (it.family, id.clone()))));
     writes.sort_by_cached_key(|Write { family, op, ids }| {
-        !matches!(op, Op::Expire(_)) || ids.iter().any(|id| cleared.contains(&(*family, id.clone())))
+        op.date().is_none() || ids.iter().any(|id| cleared.contains(&(*family, id.clone())))
     });
 }

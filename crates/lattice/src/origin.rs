@@ -37,6 +37,12 @@ impl Origin {
         }
     }
 
+    /// When its record was saved. One that has yet to be counts as saved at its request's time.
+    #[inline]
+    pub(crate) fn saved(&self) -> Time {
+        if self.stamp < Stamp::FIRST_PROVISIONAL { self.stamp.time() } else { self.now }
+    }
+
     /// Whether an op from here had seen an op from `stamp` that is folded before it.
     pub fn saw(&self, stamp: Stamp) -> bool {
         stamp == self.stamp || self.view.contains(stamp)

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use crate::feed::Append;
 use crate::spans::Spans;
-use crate::{Count, Family, Json, Order, Origin, Span, Text};
+use crate::{Count, Dating, Family, Json, Order, Origin, Span, Text};
 
 /// One change to one key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub enum Op {
         entry: Json,
         keep: u64,
     },
+    /// Any kind. From level 2 on, an executor saves a date that has yet to come as this, and not as [`Op::Expire`].
+    Date(Dating),
 }
 
 /// A part of the retired [`Op::Salvage`].
@@ -130,7 +132,16 @@ impl Op {
 
     /// Whether it is an op of one kind of value. The others concern only a key's [life](crate::Life).
     pub fn changes_contents(&self) -> bool {
-        !matches!(self, Op::Clear | Op::Expire(_))
+        !matches!(self, Op::Clear | Op::Expire(_) | Op::Date(_))
+    }
+
+    /// The time at which it ends one of its key's lives, if it is such an op.
+    #[inline]
+    pub fn date(&self) -> Option<Time> {
+        match *self {
+            Op::Expire(at) | Op::Date(Dating::Renew(at) | Dating::Begin(at) | Dating::Ended(at)) => Some(at),
+            _ => None,
+        }
     }
 
     /// Whether this only takes data away. Such ops are still saved when storage is full.
@@ -143,6 +154,7 @@ impl Op {
                 | Op::AssignField(_, None)
                 | Op::Clear
                 | Op::Expire(_)
+                | Op::Date(_)
         )
     }
 

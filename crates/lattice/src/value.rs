@@ -147,6 +147,20 @@ impl Value {
         contents
     }
 
+    /// Whether it is known to hold nothing, whatever its date.
+    pub fn is_known_empty(&self) -> bool {
+        match self {
+            Value::Set(set) => set.size() == Some(0),
+            Value::Map(map) => map.size() == Some(0),
+            Value::Feed(feed) => feed.size() == 0,
+            Value::Register(held) => held.is_none(),
+            Value::Versions(versions) => versions.values().next().is_none(),
+            Value::Counter(count) => *count == Count::default(),
+            Value::Max(held) => held.is_none(),
+            Value::Dated(dated) => dated.0.is_known_empty(),
+        }
+    }
+
     /// The same value, in less memory if it can be. Most collections that are read are empty, and
     /// those can all be one.
     pub fn compacted(self) -> Value {
@@ -170,7 +184,9 @@ impl Value {
     /// Folds in the next op by stamp. One of another kind changes nothing, on every replica alike.
     pub fn apply(&mut self, op: &Op, origin: &Origin) {
         match (self, op) {
-            (value @ Value::Dated(_), _) | (value, Op::Expire(_)) => value.apply_dated(&[(op, origin)]),
+            (value @ Value::Dated(_), _) | (value, Op::Expire(_) | Op::Date(_)) => {
+                value.apply_dated(&[(op, origin)])
+            }
             (value, Op::Clear) => value.clear(),
             (Value::Register(held), Op::Assign(value)) => held.clone_from(value),
             (Value::Versions(versions), Op::Revise(value) | Op::ReviseSeen(value, _)) => {
@@ -225,7 +241,7 @@ impl Value {
     pub fn apply_all<'a>(&mut self, ops: impl IntoIterator<Item = (&'a Op, &'a Origin)>) {
         let mut ops = ops.into_iter().peekable();
         if !matches!(self, Value::Dated(_)) {
-            self.apply_undated(std::iter::from_fn(|| ops.next_if(|(op, _)| !matches!(op, Op::Expire(_)))));
+            self.apply_undated(std::iter::from_fn(|| ops.next_if(|(op, _)| op.date().is_none())));
         }
         if ops.peek().is_some() {
             self.apply_dated(&SmallVec::<[_; 2]>::from_iter(ops));

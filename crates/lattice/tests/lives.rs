@@ -1,7 +1,7 @@
 //! The rules of expiry, on a counter.
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Change, Count, Kind, Life, Op, Origin, Value};
+use hence_lattice::{Change, Count, Dating, Kind, Life, Op, Origin, Value};
 
 const ADD: Op = Op::Add(Count(1));
 
@@ -32,12 +32,6 @@ fn a_window_has_neither_the_earlier_nor_the_late_counts_of_the_last() {
 }
 
 #[test]
-#[should_panic(expected = "at 199")]
-fn known_issue_a_late_count_joins_the_next_window_if_it_is_the_first_of_its_own() {
-    assert_counts(&[[90, 100, 101, 200], [90, 99, 102, 100]], &[(199, 1)]);
-}
-
-#[test]
 fn a_write_that_outlasts_its_own_date_stays_if_others_kept_the_key_alive() {
     assert_counts(&[[0, 10, 11, 110], [90, 100, 101, 200], [0, 5, 102, 95]], &[(199, 3), (200, 0)]);
 }
@@ -53,7 +47,7 @@ fn a_late_date_that_a_later_one_overrules_drops_no_write() {
 }
 
 #[test]
-fn a_renewal_that_began_in_time_keeps_the_key() {
+fn a_late_renewal_that_an_earlier_level_saved_keeps_its_meaning() {
     assert_counts(&[[0, 1, 2, 100], [90, 99, 150, 900]], &[(899, 2), (900, 0)]);
 }
 
@@ -95,4 +89,64 @@ fn a_retired_key_is_empty_wherever_its_other_writes_and_dates_come() {
         assert!(value.life().settled(Time::MAX).is_retired(), "{place}");
         assert_eq!(value.at(Time(10)), Value::Counter(Count(0)), "{place}");
     }
+}
+
+const fn renew(at: u64) -> Op {
+    Op::Date(Dating::Renew(Time(at)))
+}
+
+const fn begin(at: u64) -> Op {
+    Op::Date(Dating::Begin(Time(at)))
+}
+
+/// What a reader finds at 200. Each record is its snapshot, its time and its stamp, then a date, and then what it adds.
+fn count_after(records: &[([u64; 3], Op, i128)]) -> Value {
+    let mut value = Value::empty(Kind::Counter);
+    for &([snapshot, now, stamp], ref date, amount) in records {
+        let origin = origin(snapshot, now, stamp);
+        value.apply_all([(date, &origin), (&Op::Add(Count(amount)), &origin)]);
+    }
+    value.at(Time(200))
+}
+
+#[test]
+fn a_late_date_brings_nothing_back_and_lets_in_only_writes_that_owe_the_key_nothing() {
+    let (old, new) = (([0, 1, 2], begin(100), 1), ([100, 110, 111], begin(800), 10));
+    for (late, added) in [(renew(900), 0), (begin(900), 100), (begin(700), 100), (begin(140), 0)] {
+        let (late, other) = (([0, 50, 150], late, 100), ([0, 50, 151], renew(900), 1000));
+        assert_eq!(count_after(&[old.clone(), late.clone(), other.clone()]), Value::Counter(Count(added)));
+        assert_eq!(count_after(&[old.clone(), new.clone(), late, other]), Value::Counter(Count(10 + added)));
+    }
+}
+
+#[test]
+fn a_late_beginning_counts_beside_two_later_dates() {
+    let new = |stamp| ([100, 110, stamp], begin(800), 10);
+    let records = [([0, 1, 2], begin(100), 1), new(111), new(112), ([0, 50, 150], begin(700), 100)];
+    assert_eq!(count_after(&records), Value::Counter(Count(120)));
+}
+
+#[test]
+fn a_renewal_that_is_stamped_at_the_date_keeps_the_key() {
+    assert_eq!(
+        count_after(&[([0, 1, 2], begin(100), 1), ([2, 50, 100], renew(900), 10)]),
+        Value::Counter(Count(11))
+    );
+}
+
+#[test]
+fn adds_that_were_joined_after_a_late_beginning_do_not_apply() {
+    let mut change = Change::new(&begin(900), &origin(2, 50, 150));
+    change.push(&ADD, &origin(2, 50, 150));
+    change.push(&ADD, &origin(2, 51, 151));
+    assert!(!change.applies_to(&counted(&[[0, 1, 2, 100]]).life()));
+}
+
+/// The last date has seen the first two. It is concurrent with the third, so the key should end at 150.
+#[test]
+#[should_panic(expected = "a replaced date counts")]
+fn known_issue_a_replaced_date_counts_if_a_third_raced_both_it_and_its_replacement() {
+    let dates = [([0, 1, 2], 900), ([0, 1, 3], 800), ([0, 1, 4], 150), ([3, 5, 6], 100)];
+    let count = count_after(&dates.map(|(origin, at)| (origin, begin(at), 1)));
+    assert_eq!(count, Value::Counter(Count(0)), "a replaced date counts");
 }

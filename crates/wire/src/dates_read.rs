@@ -49,6 +49,11 @@ impl DatesRead {
         self.0.values().fold(ALWAYS, overlap).start
     }
 
+    /// The keys that had expired after this time, with their dates.
+    pub fn ends_after(&self, time: Time) -> impl Iterator<Item = (Tag, Time)> {
+        self.0.iter().map(|(&tag, times)| (tag, times.start)).filter(move |&(_, end)| end > time)
+    }
+
     /// The earliest date of the keys that had not.
     pub fn next_end(&self) -> Option<Time> {
         Some(self.0.values().fold(ALWAYS, overlap).end).filter(|&end| end < ALWAYS.end)

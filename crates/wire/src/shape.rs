@@ -17,6 +17,11 @@ use serde::de::{
     self, DeserializeOwned, DeserializeSeed, Deserializer, Error as _, IntoDeserializer, Visitor,
 };
 
+use crate::level::Level;
+
+/// A crate below this one cannot use [`Since`](crate::level::Since). It ends an enum's name with this and the level that added it.
+const SINCE: &str = ", since level ";
+
 /// Stands for a part that the walk could not reach.
 const UNREACHABLE: &str = "<unreachable>";
 
@@ -221,12 +226,15 @@ impl Deserializer<'static> for Probe<'_> {
 
     fn deserialize_enum<V: Visitor<'static>>(
         self,
-        _: &str,
+        name: &str,
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        let label = Label::Enum(variants);
-        let (child, probe) = self.enter(label, variants.len(), Some(type_name::<V::Value>()))?;
+        let since = name.split_once(SINCE).and_then(|(_, level)| level.parse().ok()).map(Level);
+        let (child, probe) = match since > Some(Level::in_force()) {
+            true => self.enter(Label::Absent, 0, None)?,
+            false => self.enter(Label::Enum(variants), variants.len(), Some(type_name::<V::Value>()))?,
+        };
         visitor.visit_enum(Field { name: variants[child.unwrap_or(0)], probe })
     }
 }

@@ -13,6 +13,7 @@ mod tests;
 pub mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::{LedgerId, Stamp, Time, View};
@@ -24,7 +25,7 @@ use hence_wire::message::dispatch::Dispatch;
 use hence_wire::message::invoke::{Invoke, Outcome};
 use hence_wire::message::oversee::Oversee;
 use hence_wire::message::publish::Publish;
-use hence_wire::message::replicate::{Piece, Replicate, Step};
+use hence_wire::message::replicate::{Entry, Piece, Replicate, Step};
 use hence_wire::{Address, Message};
 use serde::Deserialize;
 use serde_json::Value;
@@ -48,6 +49,8 @@ pub struct History {
     pub runs: BTreeMap<RunId, Run>,
     /// Every record that a ledger has shown to anyone.
     pub records: BTreeMap<Stamp, RunId>,
+    /// What a leader has stamped for each run, saved or not.
+    pub contents: BTreeMap<(Stamp, RunId), Arc<Record>>,
     /// Each time that a gateway sent a request to an executor, and with what token.
     pub placements: Vec<(usize, View)>,
     /// When gateways may have believed in leases that had ended. A query that is sent to one then may run, but gets no answer,
@@ -199,6 +202,7 @@ impl History {
             answers: Vec::new(),
             runs: BTreeMap::new(),
             records: BTreeMap::new(),
+            contents: BTreeMap::new(),
             placements: Vec::new(),
             unseen_pauses: Vec::new(),
             expired: BTreeSet::new(),
@@ -264,15 +268,14 @@ impl History {
                 }
             }
             Message::Replicate(Replicate { step: Step::Batch(batch), .. }) => {
-                let marked =
-                    batch.entries.iter().filter_map(|it| Some((it.record.stamp(), self.mark(&it.record)?)));
-                self.stamped.extend(Vec::from_iter(marked));
+                self.note_stamped(&batch.entries);
                 if let Some(jobs) = &mut self.jobs {
                     batch.entries.iter().for_each(|entry| jobs.note_stamped(&entry.record));
                 }
                 self.chained.stamped(batch);
             }
             Message::Replicate(Replicate { step: Step::Tail(tail) | Step::Handover(tail), .. }) => {
+                self.note_stamped(&tail.entries);
                 self.chained.stamped(tail)
             }
             Message::Append(Append::Fetched(_, Some(record))) => self.note_record(record),
@@ -388,6 +391,15 @@ impl History {
         let earlier = self.records.extract_if(.., |_, other| *other == run).next();
         let stamp = Stamp::new(time, IMPORTS);
         self.records.insert(earlier.map_or(stamp, |(earlier, _)| earlier.min(stamp)), run);
+    }
+
+    fn note_stamped(&mut self, entries: &[Arc<Entry>]) {
+        for record in entries.iter().map(|entry| &entry.record) {
+            if let Some(run) = self.mark(record) {
+                self.stamped.insert(record.stamp(), run);
+                self.contents.insert((record.stamp(), run), record.clone());
+            }
+        }
     }
 
     fn mark(&self, record: &Record) -> Option<RunId> {

@@ -80,6 +80,7 @@ mod sender_threads;
 mod sends;
 mod sessions;
 mod shared_backups;
+mod slow_calls;
 mod store_files;
 mod store_history;
 mod stored;

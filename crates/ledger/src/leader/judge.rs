@@ -139,9 +139,11 @@ impl PendingBatch {
             return Ok(Decision::Now(Verdict::Behind(View::at(oldest + age / 2))));
         }
 
+        if let Some(verdict) = deploys::objection(attempt, cx) {
+            return Ok(Decision::Now(verdict));
+        }
         let Some(guard) = guard.filter(|_| !renews) else { return Ok(Decision::Accept) };
-        if let Some(verdict) = deploys::objection(attempt, cx).or_else(|| imports::objection(attempt, cx.map))
-        {
+        if let Some(verdict) = imports::objection(attempt, cx.map) {
             return Ok(Decision::Now(verdict));
         }
         if let Some(&index) = self.guards.get(&guard) {

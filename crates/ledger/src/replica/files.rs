@@ -14,6 +14,7 @@ use std::time::Duration;
 use hence_causal::{LedgerId, Time};
 use hence_wire::flow::Hop;
 use hence_wire::growth::Threshold;
+use hence_wire::level::Level;
 use hence_wire::map::Epoch;
 use hence_wire::message::replicate::{Age, Batch, Receipt};
 use hence_wire::{Io, Room};
@@ -41,7 +42,8 @@ const AGES_BYTES: usize = 1 + 25 * super::ages::MAX_NOTES;
 
 /// Returns the format of a ledger node's folder: its layout, and the shape of all that is kept there.
 pub fn folder_format() -> hence_disk::Format {
-    let shape = hence_wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>();
+    // What later levels add is not written until the cluster has reached them.
+    let shape = Level::FIRST.apply(hence_wire::shape::fingerprint::<(Label, Batch, Vec<Receipt>, Summary)>);
     let version = format!("{LAYOUT}-{shape:016x}");
     match version.as_str() {
         // It only added last variants to `Op` and to `Issued`, a form of `Origin`, and files that may be missing.

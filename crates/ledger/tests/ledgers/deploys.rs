@@ -4,7 +4,7 @@ use hence_lattice::{Family, Kind, Op, Write};
 use hence_ledger::Tuning;
 use hence_wire::index::Index;
 use hence_wire::map::{App, CodeId, Declaration, Deploy, Function, Manifest, Scale};
-use hence_wire::message::append::{Attempt, Commit, GuardedCode, Purpose, Verdict};
+use hence_wire::message::append::{Attempt, CodeOfRun, Commit, Purpose, Verdict};
 
 use crate::cluster::seconds;
 use crate::script::Script;
@@ -26,7 +26,7 @@ fn a_ledger_that_missed_a_first_redeploy_refuses_its_code_if_either_computes_a_g
             script.edit(|map| map.apps.extend([("app".into(), app.clone())]));
             script.wait(seconds(1));
         }
-        let code = Some(GuardedCode { app: "app".into(), id: CodeId(2), computes_guards: new });
+        let code = Some(CodeOfRun { app: "app".into(), id: CodeId(2), guard_may_differ: new });
         let writes = script.attempt(1).writes().to_vec();
         let attempt = Attempt {
             guard: Some(7),

@@ -69,7 +69,7 @@ impl Gaps {
             |op: &Op| matches!(op, Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None));
         let between = changes.between(time.min(self.time), time.max(self.time));
         // Once a key has a date, any write may have emptied it.
-        let is_dated = || changes.between(Time::ZERO, self.time).any(|op| matches!(op, Op::Expire(_)));
+        let is_dated = || changes.between(Time::ZERO, self.time).any(|op| op.date().is_some());
         if time < self.time && (between.clone().any(|op| matches!(op, Op::Clear)) || is_dated()) {
             return Gaps::none_at(time);
         }

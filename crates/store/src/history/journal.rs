@@ -69,7 +69,7 @@ impl SharedIfLong {
     /// As much of a record's origin as its writes need. Only sets, versions and dates ask what a writer had seen.
     fn of(Record { origin, writes }: &Record) -> SharedIfLong {
         if !writes.iter().any(|write| {
-            matches!(write.family.kind(), Kind::Set | Kind::Versions) || matches!(write.op, Op::Expire(_))
+            matches!(write.family.kind(), Kind::Set | Kind::Versions) || write.op.date().is_some()
         }) {
             SharedIfLong::Short(origin.without_view())
         } else if origin.view.references().len() <= MAX_SHORT_REFERENCES {

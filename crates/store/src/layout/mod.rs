@@ -47,7 +47,7 @@ pub fn counts(write: &Write) -> bool {
         Op::Raise(_) => Kind::Max,
         Op::Insert(_) | Op::Remove(_) | Op::RemoveSeen(..) => Kind::Set,
         Op::AssignField(..) => Kind::Map,
-        Op::Clear | Op::Expire(_) => write.family.kind(),
+        Op::Clear | Op::Expire(_) | Op::Date(_) => write.family.kind(),
         // The write of a bulk record has no ids.
         Op::Append { .. }
         | Op::AppendRanked { .. }

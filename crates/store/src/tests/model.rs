@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::{
-    Count, Elements, Family, Json, Key, Kind, Op, Order, Origin, Place, Record, Selector, Span, Text, Value,
-    Write,
+    Count, Dating, Elements, Family, Json, Key, Kind, Op, Order, Origin, Place, Record, Selector, Span, Text,
+    Value, Write,
 };
 use hence_simnet::Random;
 use hence_wire::message::read::{Fill, Want};
@@ -129,7 +129,13 @@ impl Model {
             origin.now = time - Duration::from_secs(self.random.pick(&[0, 0, 0, 1, 5, 29, 45]));
             for write in writes.clone() {
                 let at = origin.now + Duration::from_secs(self.random.pick(&[0, 1, 4, 20, 100]));
-                writes.extend(self.random.one_in(one_in).then_some(Write { op: Op::Expire(at), ..write }));
+                let op = match self.stamps.len() % 4 {
+                    0 => Op::Date(Dating::Renew(at)),
+                    1 => Op::Date(Dating::Begin(at)),
+                    2 if write.op == Op::Clear => Op::Date(Dating::Ended(origin.now)),
+                    _ => Op::Expire(at),
+                };
+                writes.extend(self.random.one_in(one_in).then_some(Write { op, ..write }));
             }
             if self.stamps.len() % 97 == 40 {
                 writes.push(Write { op: Op::Expire(hence_lattice::Life::RETIRED), ..writes[0].clone() });

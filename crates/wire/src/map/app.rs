@@ -8,6 +8,7 @@ use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::auth::{Access, Auth, Origins, Secrets};
+use crate::level::Since;
 
 /// A hash of a bundle of code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,12 +60,12 @@ pub struct Crons {
     pub are_unbroken: bool,
 }
 
-/// How far an app's guards have passed from its earlier code, which may have computed other values for them (rule 671).
+/// How far an app has passed from its earlier code, which may have had other guards (rule 671) or options (rule 674).
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GuardChange {
     /// The code was replaced after this version of the map. Some ledger may not have heard.
     Begun(u64),
-    /// No guarded attempt of earlier code is stamped above this time.
+    /// No attempt of earlier code that disagrees with the present is stamped above this time.
     Done(Time),
 }
 
@@ -131,13 +132,16 @@ pub struct Retired {
     /// The feeds among `families` that are declared there for code which is yet to go live (rule 311).
     #[serde(default)]
     pub announced: BTreeSet<Text>,
-    /// Present once code that computes a guard has replaced other code, or been replaced.
+    /// Present once a deploy has had to shut out earlier code: for its guards, or for its families' options.
     #[serde(default)]
     pub guard_change: Option<GuardChange>,
     /// The mutations, current or retired, that have gained a guard. Their requests go on beginning under none, where the first
     /// outcomes are, and move to their guards from there (rule 1060).
     #[serde(default)]
     pub once_unguarded: BTreeSet<Text>,
+    /// Whether a feed has become ordered, or a family retirable, since the last `guard_change` was done (rule 674).
+    #[serde(default)]
+    pub has_new_options: Since<2, bool>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.
@@ -161,6 +165,9 @@ pub struct Manifest {
     pub namespace: Option<Text>,
     #[serde(default)]
     pub indexes: BTreeMap<Text, crate::index::Index>,
+    /// The families whose keys can be retired. It is empty for code that was deployed below level 2.
+    #[serde(default)]
+    pub retirable: Since<2, BTreeSet<Text>>,
 }
 
 impl Manifest {

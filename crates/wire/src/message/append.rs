@@ -91,18 +91,20 @@ pub struct Commit {
     pub fence: Option<Time>,
     /// These of its writes only replace what the platform has stored, and so need no room.
     pub upkeep: Range<usize>,
-    /// Present if a function has run under its guard.
-    pub code: Option<GuardedCode>,
+    /// Present if a function has run, and has written or held a guard.
+    pub code: Option<CodeOfRun>,
     /// [That](crate::map::Manifest::index_digest) of the code that has run, if any has.
     pub index_digest: Option<u64>,
 }
 
-/// The code that has run under a guard. After a deploy, other code may give the same thing another guard.
+/// The code that has run. After a deploy, other code may give the same thing another guard, or a family other options.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GuardedCode {
+pub struct CodeOfRun {
     pub app: Text,
     pub id: CodeId,
-    pub computes_guards: bool,
+    /// Whether earlier code may have run this request under another guard, or under none.
+    #[serde(rename = "computes_guards")]
+    pub guard_may_differ: bool,
 }
 
 impl Purpose {
@@ -288,9 +290,9 @@ pub enum Verdict {
     StorageFull,
     /// This node does not lead the ledger, or not yet, or has too much in flight. Send it again.
     NotNow,
-    /// Its guard was computed, or its indexes kept, by other code than the ledger's map has. Nothing was saved.
+    /// Its code differs from that of the ledger's map in its guards, its indexes or its families' options. Nothing was saved.
     OtherCode,
-    /// The guard is kept for another request or for earlier code, which may take long. Nothing was saved. Send it again.
+    /// Its guard is kept for another request, or it must wait for earlier code, which may take long. Nothing was saved. Send it again.
     GuardKept,
     /// The key has no receipt here, and never will: it belongs `to` that ledger now, which needs a snapshot at or above the
     /// `cutover`. If it may have had one, that ledger may only be asked, and this `expiry` stands unless it has a receipt.

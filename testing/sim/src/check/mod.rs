@@ -18,6 +18,7 @@ mod model;
 mod records;
 mod sends;
 mod sessions;
+mod survivors;
 mod times;
 mod values;
 mod watches;
@@ -44,6 +45,7 @@ const CHECKERS: &[(&str, Checker)] = &[
     ("jobs", jobs::check),
     ("sends", sends::check),
     ("values", values::check),
+    ("lives", lives::check),
     ("watches", watches::check),
     ("convergence", convergence::check),
     ("closed times", closed_times::check),

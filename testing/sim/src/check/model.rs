@@ -1,26 +1,22 @@
 //! What every read ought to return, worked out from the reference's table and nothing else.
 //!
-//! It shares no code with `lattice`. A value is defined by the whole list of edits in view, with no
-//! folding, windows or caching.
+//! A value is defined by the whole list of edits in view, with no folding, windows or caching. It shares no code with
+//! `lattice`, but for the [`survivors`] of a key with dates.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Place, Text};
+use hence_lattice::{Place, Record, Text};
 use hence_wire::Table;
 use serde_json::{Value, json};
 
-use super::lives::{self, Act, Event, Giver};
 use super::records::Records;
+use super::survivors;
 use crate::history::{History, RunId};
 use crate::workload::program::{Change, FEED_KEEPS, Family, Function, Part, Step};
 
 /// Stands for a read that may be anything: a refused run's, of a key to which it has written with `onlySeen`.
 pub const UNDECIDED: &str = "(undecided)";
-
-/// A request counts as made no longer than this before it was saved.
-const LONGEST_REQUEST: Duration = Duration::from_secs(30);
 
 pub struct Model<'a> {
     pub history: &'a History,
@@ -36,6 +32,8 @@ pub struct Saved {
     /// The records that its run saw: its true dependencies.
     pub saw: Records,
     pub barrier: bool,
+    /// The keys that its run read, and had not cleared by then.
+    pub read: Vec<(Family, Text)>,
 }
 
 /// What a read goes by: the records in its view, and its request's time.
@@ -46,16 +44,16 @@ pub struct Sight<'m> {
 }
 
 #[derive(Clone, Copy)]
-struct Edit<'a> {
-    family: Family,
-    id: &'a str,
-    change: &'a Change,
+pub struct Edit<'a> {
+    pub family: Family,
+    pub id: &'a str,
+    pub change: &'a Change,
     tag: u32,
-    run: RunId,
+    pub run: RunId,
     /// `None` for a write of the run that is reading.
-    record: Option<usize>,
-    /// Its request's time.
-    now: Time,
+    pub record: Option<usize>,
+    /// Its request's `ctx.now()`.
+    pub now: Time,
 }
 
 /// A run, done again.
@@ -65,6 +63,7 @@ struct Replay<'a, 'm> {
     reading: Option<(&'m Model<'a>, Sight<'m>)>,
     now: Time,
     writes: Vec<Edit<'a>>,
+    read: Vec<(Family, Text)>,
     barrier: bool,
 }
 
@@ -80,6 +79,7 @@ impl<'a> Model<'a> {
                 reading: None,
                 now: history.time_of(run).unwrap_or(stamp.time()),
                 writes: Vec::new(),
+                read: Vec::new(),
                 barrier,
             };
             replay.steps(&program.steps).ok_or(format!("{run:?} threw, yet its writes are at {stamp:?}"))?;
@@ -87,7 +87,13 @@ impl<'a> Model<'a> {
                 let edits = model.edits.entry((edit.family, edit.id)).or_default();
                 edits.push(Edit { record: Some(record), ..edit });
             }
-            model.saved.push(Saved { stamp, run, saw: Records::default(), barrier: replay.barrier });
+            model.saved.push(Saved {
+                stamp,
+                run,
+                saw: Records::default(),
+                barrier: replay.barrier,
+                read: replay.read,
+            });
             model.record_of.insert(run, record);
         }
         for record in 0..model.saved.len() {
@@ -105,6 +111,18 @@ impl<'a> Model<'a> {
     fn is_kept(&self, record: usize, id: &str) -> bool {
         let last = self.history.deletions.values().rfind(|(spans, _)| spans.contains(Place::of(id)));
         last.is_none_or(|&(_, through)| through < self.saved[record].stamp.time())
+    }
+
+    /// Each key's saved edits, in order.
+    pub fn edits_by_key(&self) -> impl Iterator<Item = Vec<&Edit<'a>>> {
+        let is_kept = |edit: &&Edit| edit.record.is_some_and(|record| self.is_kept(record, edit.id));
+        self.edits.values().map(move |edits| edits.iter().filter(is_kept).collect())
+    }
+
+    /// A record as its leader stamped it. An import has none.
+    pub fn stamped(&self, record: usize) -> Option<&Record> {
+        let Saved { stamp, run, .. } = self.saved[record];
+        self.history.contents.get(&(stamp, run)).map(|record| &**record)
     }
 
     pub fn in_view(&self, view: &View) -> Records {
@@ -135,17 +153,30 @@ impl<'a> Model<'a> {
     /// What a run should report having read. `None` if it should throw.
     pub fn reads_of(&self, run: RunId, sight: Sight) -> Option<Value> {
         let now = self.history.time_of(run).unwrap_or_default();
-        let mut replay =
-            Replay { run, reading: Some((self, sight)), now, writes: Vec::new(), barrier: false };
+        let mut replay = Replay {
+            run,
+            reading: Some((self, sight)),
+            now,
+            writes: Vec::new(),
+            read: Vec::new(),
+            barrier: false,
+        };
         replay.steps(&self.history.program(run).steps)
     }
 
     /// The same for a live query, which never throws.
     pub fn reads_of_watch(&self, steps: &'a [Step], sight: Sight) -> Value {
         let run = RunId { request: 0, nonce: 0 };
-        Replay { run, reading: Some((self, sight)), now: sight.now, writes: Vec::new(), barrier: false }
-            .steps(steps)
-            .unwrap_or_default()
+        Replay {
+            run,
+            reading: Some((self, sight)),
+            now: sight.now,
+            writes: Vec::new(),
+            read: Vec::new(),
+            barrier: false,
+        }
+        .steps(steps)
+        .unwrap_or_default()
     }
 
     pub fn stored(&self, family: Family, id: &str, sight: Sight) -> Value {
@@ -167,7 +198,8 @@ impl<'a> Model<'a> {
             })
             .chain(own.iter().filter(|edit| (edit.family, edit.id) == (family, id)))
             .collect();
-        let edits = &Vec::from_iter(self.found(&edits, now).into_iter().map(|index| edits[index]))[..];
+        let edits =
+            &Vec::from_iter(survivors::found(self, &edits, now).into_iter().map(|index| edits[index]))[..];
         if edits.iter().any(|edit| edit.is_only_seen() && edit.record.is_none() && self.was_refused(edit.run))
         {
             return json!(UNDECIDED);
@@ -213,31 +245,6 @@ impl<'a> Model<'a> {
                 }
             }
         }
-    }
-
-    /// The indexes of the edits that no clear or date has erased.
-    fn found(&self, edits: &[&Edit], now: Time) -> Vec<usize> {
-        let events = edits.iter().map(|edit| {
-            let act = match *edit.change {
-                Change::Clear => Act::Clear,
-                Change::Expire { period, ahead } => {
-                    Act::Date((edit.now.as_millis() / period + ahead) * period)
-                }
-                _ => Act::Write,
-            };
-            let stamped = edit.record.map_or(Time::ZERO, |record| self.saved[record].stamp.time());
-            Event { act, record: edit.record, time: edit.now.max(stamped - LONGEST_REQUEST).as_millis() }
-        });
-        let reader = edits.last().map(|edit| edit.run);
-        lives::found(&Vec::from_iter(events), now, |event, giver| {
-            let run = event.record.map(|record| self.saved[record].run).or(reader).expect("it has an edit");
-            let view = &self.history.runs[&run].view;
-            match giver {
-                Giver::Through(record) => self.saved[record].stamp.time() <= view.snapshot(),
-                Giver::Record(record) => view.contains(self.saved[record].stamp),
-                Giver::Reader => true,
-            }
-        })
     }
 
     /// Whether a run was undecided, and no client got its outcome.
@@ -313,6 +320,17 @@ impl<'a> Model<'a> {
 }
 
 impl Edit<'_> {
+    /// The date that it gives.
+    pub fn date(&self) -> Option<Time> {
+        let Change::Expire { period, ahead } = *self.change else { return None };
+        Some(Time::from_millis((self.now.as_millis() / period + ahead) * period))
+    }
+
+    /// Whether it is neither a clear nor a date.
+    pub fn is_write(&self) -> bool {
+        !matches!(self.change, Change::Clear | Change::Expire { .. })
+    }
+
     fn is_only_seen(&self) -> bool {
         matches!(self.change, Change::PutSeen | Change::RemoveSeen { .. })
     }
@@ -336,6 +354,10 @@ impl<'a> Replay<'a, '_> {
         for step in steps {
             match step {
                 Step::Read { family, ids, part } | Step::Memo { family, ids, part, .. } => {
+                    let cleared =
+                        self.writes.iter().filter(|it| it.family == *family && *it.change == Change::Clear);
+                    let read = ids.iter().filter(|&id| cleared.clone().all(|it| it.id != id));
+                    self.read.extend(read.map(|id| (*family, id.clone())));
                     reads.extend(self.reading.map(|(model, sight)| {
                         ids.iter().map(|id| model.read(*family, id, part, sight, &self.writes)).collect()
                     }))

@@ -13,6 +13,7 @@ impl History {
             sends,
             mut runs,
             mut records,
+            contents,
             mut imports,
             jobs,
             complaints,
@@ -30,6 +31,7 @@ impl History {
             sends.into_iter().map(|send| Send { answers_before: 0, tokens: Vec::new(), ..send }).collect();
         self.requests = requests;
         self.records = records;
+        self.contents = contents;
         self.imports = imports;
         self.jobs = jobs;
         if let Some(jobs) = &mut self.jobs {

@@ -87,6 +87,7 @@ impl Mix {
         let writes = function != Function::Query && (function != Function::Mutation || !random.one_in(20));
         let mut steps = Generator { mix: self, random, writes: 0 }.body(0, writes);
         if writes {
+            clear_after_past_dates(&mut steps, &mut Vec::new());
             let ids = vec![request.to_string().into()];
             steps.push(Step::Write { family: Family::Marks, ids, change: Change::Put, tag: 0 });
         }
@@ -99,6 +100,42 @@ impl Mix {
         let shared = self.families.iter().map(|&family| whole(family, (0..self.ids).map(id).collect()));
         let steps = shared.chain([whole(Family::Marks, marks)]).collect();
         Program { function: Function::Query, request, guard: None, shift: None, steps }
+    }
+}
+
+/// A request throws if it writes a key after giving it a date that has passed, so this puts a clear between the two.
+fn clear_after_past_dates(steps: &mut Vec<Step>, emptied: &mut Vec<(Family, Text)>) {
+    for mut step in std::mem::take(steps) {
+        match &mut step {
+            Step::Write { family, ids, change: Change::Expire { ahead: 0, .. }, .. } => {
+                emptied.extend(ids.iter().map(|id| (*family, id.clone())))
+            }
+            Step::Write { family, ids, .. } => {
+                let ids = Vec::from_iter(
+                    ids.iter().filter(|&id| emptied.contains(&(*family, id.clone()))).cloned(),
+                );
+                let is_needed = !ids.is_empty();
+                steps.extend(is_needed.then_some(Step::Write {
+                    family: *family,
+                    ids,
+                    change: Change::Clear,
+                    tag: 0,
+                }));
+            }
+            // Calls that run side by side only add to counters, and a clear in one would race the others.
+            Step::Calls { calls } if calls.len() > 1 => {
+                for (family, id) in emptied.iter().filter(|it| it.0 == Family::Counter).cloned() {
+                    steps.push(Step::Write { family, ids: vec![id], change: Change::Clear, tag: 0 });
+                }
+            }
+            Step::Calls { calls } => clear_after_past_dates(&mut calls[0].steps, emptied),
+            Step::Toss { even, odd } => {
+                [even, odd].into_iter().for_each(|it| clear_after_past_dates(it, emptied))
+            }
+            Step::Detach { steps } => clear_after_past_dates(steps, emptied),
+            _ => {}
+        }
+        steps.push(step);
     }
 }
 

@@ -143,7 +143,7 @@ pub enum Part {
     Newest { limit: u32 },
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, PartialEq)]
 #[serde(tag = "kind")]
 pub enum Change {
     Put,

@@ -1,0 +1,60 @@
+# Requests that cross a key's date
+
+## The problem
+
+Independent tests repeated four losses and three wrong answers in [expiry](expiry-in-values.md), each with no fault. All but one were requests that began before a date and were saved after it.
+The simulation had found none of them, as its model of dates copied the code's rules.
+
+We first wrote down what a user may rely on, and tried designs against that in a small model: one key, three ledgers, references, guards, stalls and skewed clocks. Its checker saw only the history.
+
+## The options
+
+These are the histories, of 20,000, that broke each property. Lives there are about as short as requests, so the counts are no forecast.
+
+| Property | Before | Stricter fences alone | **Built** |
+|---|---|---|---|
+| A write stays until a clear, or a date that was not replaced in time | 4 | 0 | 0 |
+| What a request read stays out of the next life, if it saw the date | 14 | 0 | 0 |
+| A date that has seen all the others counts | 78 | 0 | 0 |
+| A write does not outlast its own date | 173 | 40 | 0 |
+| A write after a past date is kept, or its request throws | 972 | 0 | 0 |
+| Expired data never comes back | 1,114 | 1,113 | 1 |
+| A replaced date does not count, even beside a concurrent one | 69 | 0 | 50 |
+| What a request read stays out of the next life, if it did not see the date | 206 | 145 | 146 |
+| Reruns, for 152,142 mutations | 15,064 | 31,169 | 28,546 |
+
+The one return was a session that read its own past date while a concurrent later one lay above its snapshot. Such a read now runs again, which was not modelled. Nor were the last two parts below.
+
+| Passed over | Why |
+|---|---|
+| Judge every record at its stamp | A late renewal then gets 200 and loses the value. A late plain write begins a life with no date |
+| Name each life, and drop writes to an earlier one | It drops acknowledged writes that merely raced a clear, and needs a field in every head |
+| Forget the least of three concurrent dates | A key then expires before a date that should count |
+| Leave out every write that is late for its own date | It loses writes to keys that others have kept alive |
+| Fence a run at every date, however often it is late | A slow call on a key with a short sliding date would never be saved, though the key never expires |
+
+## What was built
+
+- **A lookup** (`executor/src/lives.rs`). A run that dates a key learns the key's present date, so that a renewal can be fenced there.
+- **Two forms of date,** from level 2 on (`lattice/src/life.rs`). They cover a date that the run could not see. A late `Renew` does nothing. A late `Begin`, from a run that took nothing from the key, goes into the next life with its own writes. Stored records keep their meaning.
+- **A second look** (`executor/src/fence.rs`). From its third run, a request that misses its fence reads the keys at the ledger's time. If others have renewed them, the same attempt goes out with a later fence.
+- **A lead** (`executor/src/ahead.rs`). If a key really expired under the third run, the next takes as its time that at which it should end, and waits for it. An existing test renews 1,000 keys of which one expires every 30 ms. It had passed only because its third run brought expired keys back.
+
+## Wrong guesses
+
+- The second look first used only the cache. With a cache of 1 KB, or one that had fallen behind, requests were never answered (seeds 23 and 45 of `--focus dates`).
+- A record's earlier dates for a key were first saved as renewals. One of them could take the key over, and the last date then revived it (seed 33). All now repeat the last.
+
+## What cannot be had
+
+- **A date that a request did not see, and that had passed when it began.** Its write is either dropped or begins the next life with what it read. The guide promises that the next write begins the key anew, so we keep it, as in a race with a delete. A guard or `retire` settles such a race.
+- **A call on keys that expire more often than a commit takes.** It must be saved between two of their dates, unless something holds the keys. It gets 504.
+
+## What remains
+
+A key keeps two dates. If a request replaces two concurrent ones and misses a third, the lesser of those two can still count. An exact answer needs every concurrent date in the key's head, and a hot key has dozens.
+`lattice/tests/lives.rs` has the expected failure.
+
+## The simulation
+
+`check/lives.rs` now holds what a reader would find against six promises, and knows nothing of how dates are kept. Which edits survive is asked of the lattice, and `values` shows that every read agrees.
