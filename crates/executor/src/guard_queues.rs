@@ -68,6 +68,8 @@ struct Queue {
     is_broken: bool,
     /// All that its requests have run on, and those of their records that are saved.
     view: View,
+    /// The latest time that one of them has had. The ledger would turn away an earlier one (rule 926).
+    time: Time,
     losses: usize,
     rehearses_until: Moment,
     kept_until: Moment,
@@ -198,6 +200,7 @@ impl GuardQueues {
         queue.is_broken = false;
         job.since = now;
         job.scope.view.unite(&queue.view);
+        job.session_time = job.session_time.max(queue.time);
         job.scope.unsaved = queue.links.iter().map(|link| link.record.clone()).collect();
         job.place.follows = queue.links.back().map_or(0, |link| link.run);
         job.place.is_chained = job.place.is_home || !queue.links.is_empty();
@@ -254,6 +257,7 @@ impl GuardQueues {
         assert!(queue.running.take().is_some(), "a request has run out of its turn");
         self.due.push(guard);
         queue.view.unite(&attempt.view);
+        queue.time = queue.time.max(attempt.now());
         // Within a chain even one that writes nothing is a link, so that the chain's stamps have no gaps.
         if follows.is_none() && attempt.writes().is_empty() {
             return;
