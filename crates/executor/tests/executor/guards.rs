@@ -23,6 +23,7 @@ use crate::rig::{CALLER, FRONTIER, Outbox, address, connect_cache, query, start}
 const APP: &str = "import { counter, mutation, query } from 'hence';
     const counts = counter('counts');
     export const look = query(() => 1);
+    export const idle = mutation(() => 1);
     export const byName = mutation({ guard: 'name' }, (ctx) => counts.add(ctx, 'a', 1));
     const lower = { '~standard': { version: 1, vendor: 'test', validate: ({ name }) => ({ value: { name: name.toLowerCase() } }) } };
     export const lowered = mutation({ args: lower, guard: 'name' }, (ctx) => counts.add(ctx, 'a', 1));

@@ -188,7 +188,7 @@ fn a_receipt_confirms_no_guess_at_its_arguments_without_its_key() {
 #[test]
 fn a_mutation_that_writes_nothing_hands_on_its_time() {
     let io = &mut Outbox::default();
-    let attempt = judge(&mut with_call("slowly", r#"{"name": "a"}"#, io), saved(), io);
+    let attempt = judge(&mut with_call("idle", "{}", io), saved(), io);
     let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("it has no answer") };
     assert!(attempt.writes().is_empty() && attempt.now() > Time::ZERO);
     assert_eq!(reply.unwrap().now, attempt.now());
