@@ -17,7 +17,7 @@ pub const LISTED_LEDGERS: LedgerId = 6;
 const LISTED: usize = LISTED_LEDGERS as usize;
 /// An entry that is this many microseconds old, about 17 s, needs no listing. No ledger reserves nearly so far ahead, so the images
 /// that lack it have not reserved the frontier either.
-pub(crate) const MAX_AGE: u32 = (1 << 24) - 1;
+pub(crate) const MAX_AGE: u64 = (1 << 24) - 1;
 
 /// What was known at some moment. It may say more than a token has seen, but never less.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,18 +42,18 @@ impl Reached {
         }
     }
 
-    /// How long before `base` each listed ledger saved an entry, unless that is too long to matter. If `base` has leapt far above the
-    /// frontier, an entry can matter and be too old to list. It is then given the greatest age, which errs towards a refusal.
-    pub(crate) fn ages(&self, base: Time) -> [Option<u32>; LISTED] {
-        let age = |saved: Time| match u32::try_from(base.0.saturating_sub(saved.0)) {
-            Ok(age) if age < MAX_AGE => Some(age),
-            _ => (self.frontier <= saved + LONGEST_RESERVATION).then_some(MAX_AGE - 1),
-        };
-        self.saved.map(|saved| age(saved).filter(|_| saved > Time::ZERO))
+    /// How long before `base` each listed ledger saved an entry, unless that is too long to matter. If `base` is far above the frontier,
+    /// as when a ledger has stopped, an entry can matter and be older than [`MAX_AGE`].
+    pub(crate) fn ages(&self, base: Time) -> [Option<u64>; LISTED] {
+        self.saved.map(|saved| {
+            let age = base.0.saturating_sub(saved.0);
+            let matters = age < MAX_AGE || self.frontier <= saved + LONGEST_RESERVATION;
+            (matters && saved > Time::ZERO).then_some(age)
+        })
     }
 
-    pub(crate) fn from_ages(frontier: Time, base: Time, ages: [Option<u32>; LISTED]) -> Reached {
-        let saved = ages.map(|age| age.map_or(Time::ZERO, |age| Time(base.0.saturating_sub(age.into()))));
+    pub(crate) fn from_ages(frontier: Time, base: Time, ages: [Option<u64>; LISTED]) -> Reached {
+        let saved = ages.map(|age| age.map_or(Time::ZERO, |age| Time(base.0.saturating_sub(age))));
         Reached { frontier, saved }
     }
 }

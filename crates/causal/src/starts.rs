@@ -185,6 +185,11 @@ impl Starts {
         self.0.iter().rfind(|start| start.ceiling.is_some()).map_or(0, |start| start.id)
     }
 
+    /// Whether the start `id` is known to be `other`, or to have come before it.
+    pub fn is_no_later(&self, id: StartId, other: StartId) -> bool {
+        id == other || self.after(id).is_some_and(|later| later.iter().any(|start| start.id == other))
+    }
+
     pub fn knows(&self, id: StartId) -> bool {
         self.after(id).is_some()
     }

@@ -11,6 +11,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
+use crate::reached::MAX_AGE;
 use crate::starts::Evidence;
 use crate::{LISTED_LEDGERS, MAX_REFERENCES, Reached, Stamp, StartId, Starts, Time, View};
 
@@ -31,6 +32,9 @@ const WITH_AGES: u8 = 32;
 /// Is added if the last thing before its MAC is the session's time, in milliseconds.
 const WITH_TIME: u8 = 64;
 const AGE_BYTES: usize = 3;
+/// Is added to the byte that follows the ages if each has [`LONG_AGE_BYTES`].
+const LONG_AGES: u8 = 128;
+const LONG_AGE_BYTES: usize = 7;
 const TIME_BYTES: usize = 6;
 const MAC_BYTES: usize = 12;
 const MAX_BYTES: usize = 1 + 8 * (4 + MAX_REFERENCES) + AGE_BYTES * LISTED_LEDGERS as usize + 1 + MAC_BYTES;
@@ -64,17 +68,27 @@ pub struct Session {
 pub struct Signer {
     key: [u8; 32],
     starts: Option<Starts>,
+    writes_long_ages: bool,
 }
 
 impl Signer {
     /// One that takes the tokens of any history.
     pub fn new(cluster_secret: &[u8; 32]) -> Signer {
-        Signer { key: blake3::derive_key("hence session token", cluster_secret), starts: None }
+        Signer {
+            key: blake3::derive_key("hence session token", cluster_secret),
+            starts: None,
+            writes_long_ages: true,
+        }
     }
 
     /// Has it sign for the latest of these starts, and take only their history's tokens.
     pub fn within(self, starts: Starts) -> Signer {
         Signer { starts: Some(starts), ..self }
+    }
+
+    /// Has it sign only what a build of level 1 can read. An age that is too great is then cut short, which errs towards a refusal.
+    pub fn at_first_level(self) -> Signer {
+        Signer { writes_long_ages: false, ..self }
     }
 
     /// Appends a token for `view` that says nothing of how far the ledgers had come.
@@ -118,11 +132,14 @@ impl Signer {
         for number in view.numbers() {
             bytes.extend_from_slice(&number.to_be_bytes());
         }
-        let mut listed = 0;
-        for (ledger, age) in reached.ages(view.snapshot()).into_iter().enumerate() {
+        let ages = reached.ages(view.snapshot());
+        let are_long = self.writes_long_ages && ages.iter().flatten().any(|&age| age >= MAX_AGE);
+        let (mut listed, width, greatest) =
+            if are_long { (LONG_AGES, LONG_AGE_BYTES, u64::MAX) } else { (0, AGE_BYTES, MAX_AGE - 1) };
+        for (ledger, age) in ages.into_iter().enumerate() {
             if let Some(age) = age {
                 listed |= 1 << ledger;
-                bytes.extend_from_slice(&age.to_le_bytes()[..AGE_BYTES]);
+                bytes.extend_from_slice(&age.min(greatest).to_le_bytes()[..width]);
             }
         }
         bytes.push(listed);
@@ -130,9 +147,9 @@ impl Signer {
             bytes[0] |= WITH_TIME;
             bytes.extend_from_slice(&time.as_millis().to_le_bytes()[..TIME_BYTES]);
         }
-        // Only one that has been traded already, and lists most ledgers, can lack room for the time.
+        // Only one that has been traded already, and lists most ledgers, can lack room for the time or for long ages.
         if bytes.len() + MAC_BYTES > MAX_BYTES {
-            view.fit(MAX_REFERENCES - 1);
+            view.fit(view.references().len() - 1);
             return self.write(view, seen_through, reached, time, token);
         }
         let mac = blake3::keyed_hash(&self.key, &bytes);
@@ -184,9 +201,11 @@ impl Signer {
             [rest @ .., listed] if version & WITH_AGES != 0 => (rest, *listed),
             _ => (rest, 0),
         };
-        let length = numbers.len().checked_sub(AGE_BYTES * listed.count_ones() as usize);
+        let width = if listed & LONG_AGES == 0 { AGE_BYTES } else { LONG_AGE_BYTES };
+        let length = numbers.len().checked_sub(width * (listed & !LONG_AGES).count_ones() as usize);
         let (numbers, ages) = numbers.split_at(length.ok_or(BadToken::Foreign)?);
-        let mut ages = ages.as_chunks().0.iter().map(|&[a, b, c]| u32::from_le_bytes([a, b, c, 0]));
+        let mut ages =
+            ages.chunks(width).map(|age| age.iter().rfold(0, |sum, &byte| sum << 8 | u64::from(byte)));
         let ages = std::array::from_fn(|ledger| (listed >> ledger & 1 == 1).then(|| ages.next()).flatten());
 
         let mut numbers = numbers.as_chunks().0.iter().map(|&bytes| u64::from_be_bytes(bytes));
@@ -363,6 +382,29 @@ mod tests {
         assert_eq!(are_served(Evidence::Start), [true, true, false, true, false, false]);
         assert_eq!(are_served(Evidence::NewestRecord), [true, true, true, true, false, false]);
         assert_eq!(are_served(Evidence::LastEntries), [true; 6]);
+    }
+
+    /// The first ledger stopped at 10. The second stopped 20 s later, and the session wrote to the third for as long again.
+    #[test]
+    fn a_session_that_has_written_on_long_after_some_ledgers_stopped_is_lost_just_if_their_entries_are() {
+        let lasts = [10, 20_000_000, 40_000_000];
+        let tokens = [(reader(12, &lasts).0, View::at(Time(lasts[2])))];
+        assert_eq!(are_lost(&tokens, &lasts), [false, false]);
+        assert_eq!(are_lost(&tokens, &[9, lasts[1], lasts[2]]), [true, true]);
+        assert_eq!(are_lost(&tokens, &[10, lasts[1] - 1, lasts[2]]), [true, true]);
+    }
+
+    #[test]
+    fn a_token_with_long_ages_is_no_longer_than_any_other() {
+        let (reached, mut view) = (reader(12, &[10; 6]).0, View::at(Time(40_000_000)));
+        (1..=20).for_each(|step| view.include(Stamp::new(Time(40_000_000 + step), 7)));
+        let mut starts = Starts::default();
+        starts.push(1);
+        let (signer, mut token) = (Signer::new(&[1; 32]).within(starts), String::new());
+        signer.sign_after(reached, &view, Time(50_000_000), &mut token);
+        assert!(token.len() <= 256);
+        let (session, listed) = signer.read_all(token.as_bytes()).unwrap();
+        assert!(view.references().iter().all(|&stamp| session.view.contains(stamp)) && listed == reached);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use hence_wire::message::admin::{Reply, Status};
 use hence_wire::message::archive::{Archive, WriterReport};
 use hence_wire::message::control::{Control, Detail, Heartbeat, Pulse, Report};
 use hence_wire::message::invoke::Invoke;
-use hence_wire::message::publish::{KeptEnds, LastSaved};
+use hence_wire::message::publish::{LastSaved, Progress};
 use hence_wire::{Io, Moment, Peer, Room};
 
 use crate::backups::Backups;
@@ -64,7 +64,7 @@ pub struct ControllerState {
     /// Rule 542. A ledger whose disks end before this has lost writes.
     pub saved: LastSaved,
     /// Rule 913. What its disk held when it started. Emptied once all ledgers have gone on.
-    kept_ends: KeptEnds,
+    kept: Progress,
     /// Until then the pulse may rest on heartbeats that lay in its sockets during a pause.
     doubts_until: Moment,
     pub follower: Follower,
@@ -92,7 +92,7 @@ pub struct ControllerState {
 }
 
 impl ControllerState {
-    pub fn new(node: NodeId, map: Arc<Map>, kept_ends: KeptEnds, io: &mut dyn Io) -> ControllerState {
+    pub fn new(node: NodeId, map: Arc<Map>, kept: Progress, io: &mut dyn Io) -> ControllerState {
         let mut retirements = Retirements::default();
         retirements.adopt(&map, io.now());
         let liveness = Liveness::new(&map, io.now());
@@ -111,7 +111,7 @@ impl ControllerState {
             timekeeper: Timekeeper::default(),
             is_cut_off: false,
             saved: LastSaved::default(),
-            kept_ends,
+            kept,
             doubts_until: io.now(),
             follower: Follower::new(None, Vec::new()),
             advanced: io.now(),
@@ -234,7 +234,8 @@ impl ControllerState {
         }
         let mut pulse = Pulse { asked: sent, sent: now, ..self.pulse.clone() };
         if role == Role::Ledger {
-            (pulse.saved, pulse.kept_ends) = (self.saved.clone(), self.kept_ends.clone());
+            pulse.saved = self.saved.clone();
+            (pulse.kept_ends, pulse.kept_closed.0) = (self.kept.saved.clone(), self.kept.closed.clone());
         }
         pulse.guests = Some(self.liveness.guests.sample(node, role, &self.map));
         pulse.lacks_rosters =
@@ -305,7 +306,7 @@ impl ControllerState {
             self.doubts_until = now + PAUSE + placement::FRESH;
         }
         if let Some(advance) = self.follower.advance() {
-            (self.advanced, self.kept_ends) = (now, KeptEnds::default());
+            (self.advanced, self.kept) = (now, Progress::default());
             self.leases.advance(advance.frontier, now);
         }
         if self.follower.trimmed() {
@@ -342,9 +343,9 @@ impl ControllerState {
     }
 
     /// Rule 913. A ledger may propose its `next` epoch before any pulse has told it what this controller kept.
-    pub fn drops_a_kept_entry(&self, ledger: hence_causal::LedgerId, next: &hence_wire::map::Epoch) -> bool {
+    pub fn is_from_old_disks(&self, ledger: hence_causal::LedgerId, next: &hence_wire::map::Epoch) -> bool {
         let ended = next.number.saturating_sub(1);
-        next.ends.first().is_some_and(|end| end.last < self.kept_ends.of(ledger, ended))
+        next.ends.first().is_some_and(|end| self.kept.is_past(ledger, ended, end.last, next.start))
             && next.forced.iter().all(|&(epoch, _)| epoch != ended)
             && hence_causal::rules::holds(913)
     }

@@ -179,6 +179,11 @@ impl Follower {
         LastSaved(self.streams.iter().map(|stream| stream.saved).collect())
     }
 
+    /// The time that each ledger has been heard to close, or zero.
+    pub fn closed(&self) -> Vec<Time> {
+        self.streams.iter().map(|stream| stream.closed.unwrap_or_default()).collect()
+    }
+
     /// How far the ledgers have come, for tokens. It covers every record that has been handed out.
     pub fn reached(&self) -> Reached {
         let saved = std::array::from_fn(|ledger| self.streams.get(ledger).map_or(Time::ZERO, |it| it.saved));

@@ -43,6 +43,11 @@ impl Lineage {
         }
     }
 
+    /// Whether a peer that is of this `history` shows as much as a map would. The map may be slow to come, or too large to.
+    pub fn is_broken_by_peer(&self, history: StartId, starts: &Starts) -> bool {
+        history != 0 && !starts.is_no_later(history, self.start)
+    }
+
     /// Takes a new map's starts, and the highest time that was known to be closed before it came.
     pub fn is_broken_by(&mut self, starts: &Starts, closed: Time) -> bool {
         let latest = starts.latest();

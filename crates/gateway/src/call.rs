@@ -178,6 +178,8 @@ impl Directory {
             .filter_map(|(name, app)| Some((name.clone(), secrets::id_of(&map, app)?)))
             .collect();
         let signer = Signer::new(&map.secret).within(map.starts.clone());
+        let signer =
+            if map.level == hence_wire::level::Level::FIRST { signer.at_first_level() } else { signer };
         Directory { signer, keys, salts: Salts::new(&map.secret), secrets, map }
     }
 

@@ -60,9 +60,15 @@ pub struct Lease {
 
 /// The end of a lease, by each of this machine's clocks.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct End {
+pub struct End {
     moment: Moment,
     wall: Time,
+}
+
+impl End {
+    pub fn is_after(self, now: Moment, wall: Time) -> bool {
+        now < self.moment && wall < self.wall
+    }
 }
 
 #[derive(Default)]
@@ -222,7 +228,7 @@ impl Leases {
         // Rule 86: operators' commands do not wait for a gateway that is cut off, so it may have missed some.
         let has_its_map = (era, map_version) <= (self.era, self.map_version);
         granted.enter(term);
-        let is_running = now < granted.until.moment && wall < granted.until.wall;
+        let is_running = granted.until.is_after(now, wall);
         // Rule 501. Each era has a start, without which no token may be judged or signed.
         if (is_running && era <= self.era && least <= (self.era, self.map_version)) || has_its_map {
             if start + length >= granted.until.moment {
@@ -333,6 +339,10 @@ impl Leases {
     /// A date that has come, by the grants that the lease rests on. Zero if they gave none.
     pub fn date(&self, now: Moment) -> Time {
         if self.origin == Time::ZERO { Time::ZERO } else { self.origin + now.since(Moment(0)) }
+    }
+
+    pub fn end(&self) -> End {
+        self.until
     }
 
     pub fn latest(&self) -> &Lease {

@@ -13,7 +13,7 @@ use hence_wire::message::dispatch::{Action, NotSaved, Order};
 use hence_wire::message::invoke::Answer;
 use hence_wire::{Moment, Table};
 
-use crate::{Problem, Ticket};
+use crate::{Permit, Problem, Ticket};
 
 /// From one app to one origin. More stay in the stores meanwhile.
 const MAX_AT_ONCE: usize = 256;
@@ -23,19 +23,33 @@ const PAUSE: Duration = Duration::from_millis(250);
 const LOG_EVERY: Duration = Duration::from_secs(1);
 const MAX_LOGGED: usize = 20;
 
-/// A request that may leave now.
+/// A request that may leave while its reply's [permit](Reply::permit) is valid.
 pub struct Delivery {
     pub request: http::Request<String>,
     pub reply: Reply,
 }
 
 /// The way back for a delivery's response.
-pub struct Reply(Ticket, Sender<(Ticket, Result<Incoming, String>)>);
+pub struct Reply(Ticket, Sender<(Ticket, Fate)>, Permit);
+
+enum Fate {
+    Tried(Result<Incoming, String>),
+    NotSent,
+}
 
 impl Reply {
     /// Takes the response, or why there was none. The gateway sees it in its next turn.
     pub fn send(self, response: Result<Incoming, String>) {
-        _ = self.1.send((self.0, response));
+        _ = self.1.send((self.0, Fate::Tried(response)));
+    }
+
+    pub fn permit(&self) -> Permit {
+        self.2.clone()
+    }
+
+    /// Hands back a request of which nothing was sent, as its permit had ended. That costs it no try.
+    pub fn hand_back(self) {
+        _ = self.1.send((self.0, Fate::NotSent));
     }
 }
 
@@ -56,8 +70,10 @@ impl Try {
 
 pub struct Sends {
     pub deliver: Box<dyn FnMut(Delivery) + Send>,
-    replies: Sender<(Ticket, Result<Incoming, String>)>,
-    responses: Receiver<(Ticket, Result<Incoming, String>)>,
+    /// For what has been delivered under the present map.
+    pub permit: Permit,
+    replies: Sender<(Ticket, Fate)>,
+    responses: Receiver<(Ticket, Fate)>,
     /// Those with a step under way, by its ticket.
     stepping: Table<Ticket, Try>,
     /// Those that wait for a lease, or for their app's jobs to be resumed.
@@ -81,6 +97,7 @@ impl Default for Sends {
         let deliver = Box::new(|it: Delivery| it.reply.send(Err("this gateway has no way out".into())));
         Sends {
             deliver,
+            permit: Permit::default(),
             replies,
             responses,
             stepping,
@@ -182,7 +199,7 @@ impl Sends {
         if app.jobs_paused {
             return self.claimed.push((ticket, attempt));
         }
-        let reply = Reply(ticket, self.replies.clone());
+        let reply = Reply(ticket, self.replies.clone(), self.permit.clone());
         match attempt.exchange.request.prepare(&app.secrets, &app.origins) {
             Ok(mut request) => {
                 request
@@ -213,10 +230,14 @@ impl Sends {
 
     /// A try whose response is to be saved now. It must be [awaited](Sends::await_step).
     pub fn next_answered(&mut self, now: Moment) -> Option<Try> {
-        let Some((ticket, response)) =
-            (!self.sent.is_empty()).then(|| self.responses.try_recv().ok()).flatten()
-        else {
-            return self.answered.pop_front_if(|(due, _)| *due <= now).map(|(_, attempt)| attempt);
+        let (ticket, response) = loop {
+            match (!self.sent.is_empty()).then(|| self.responses.try_recv().ok()).flatten() {
+                Some((ticket, Fate::Tried(response))) => break (ticket, response),
+                Some((ticket, Fate::NotSent)) => self.claimed.extend(self.sent.remove_entry(&ticket)),
+                None => {
+                    return self.answered.pop_front_if(|(due, _)| *due <= now).map(|(_, attempt)| attempt);
+                }
+            }
         };
         let mut attempt = self.sent.remove(&ticket)?;
         let trouble = match &response {

@@ -139,6 +139,11 @@ impl World {
         self.retry_stalled(RETRANSMISSION);
     }
 
+    /// Whether a machine of the host has asked to [start afresh](hence_wire::Io::start_afresh). It goes on running all the same.
+    pub fn wants_fresh_start(&self, host: Host) -> bool {
+        self.hosts[host.index()].wants_fresh_start
+    }
+
     pub fn has_known_the_date(&self, host: Host) -> bool {
         self.hosts[host.index()].kept_date.is_some()
     }

@@ -43,6 +43,7 @@ pub struct HostState {
     pub wall_error: i64,
     /// The last date that it kept, and the true time at which it did. Nothing counts on from that once it has lost power.
     pub kept_date: Option<(Time, Option<Duration>)>,
+    pub wants_fresh_start: bool,
     /// The true time at which it was last paused.
     pub paused_at: u64,
     /// Called at the next `flush`, which is the last thing that the host does.
@@ -59,6 +60,7 @@ impl HostState {
             clock,
             wall_error: 0,
             kept_date: None,
+            wants_fresh_start: false,
             paused_at: 0,
             at_fatal_flush: None,
         }

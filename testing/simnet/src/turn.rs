@@ -212,6 +212,11 @@ impl Io for Turn<'_> {
         }
     }
 
+    fn start_afresh(&mut self) {
+        let host = self.host();
+        self.world.hosts[host].wants_fresh_start = true;
+    }
+
     fn halt(&mut self, reason: String) {
         self.world.ports[self.port].ending.get_or_insert(Ending::Halt(reason));
     }

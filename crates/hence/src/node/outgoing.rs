@@ -1,4 +1,6 @@
 //! Sends apps' requests to the outside, on a thread that starts with the first of them.
+//!
+//! A request's permit is checked as it begins, and again once its connection has been made. Either may be long after the gateway let it go.
 
 use std::io::Read;
 use std::sync::Arc;
@@ -6,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use encoding_rs::{Encoding, UTF_8};
 use flate2::read::MultiGzDecoder;
-use hence_gateway::Delivery;
+use hence_gateway::{Delivery, Permit};
 use hence_jobs::outgoing::{BodyError, Incoming, MAX_BODY_BYTES, TIMEOUT};
 use hence_net::Waker;
 use hyper::Request;
@@ -16,6 +18,23 @@ use hyper::header::{
 use reqwest::{Client, Response};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
+use tower::BoxError;
+use tower::util::MapResultLayer;
+
+tokio::task_local! {
+    /// That of the request which the task sends.
+    static PERMIT: Permit;
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the request's permit has ended")]
+struct PermitEnded;
+
+/// A connection that is finished for the pool, after its request has taken another, belongs to no request.
+fn check_permit() -> Result<(), PermitEnded> {
+    let is_valid = PERMIT.try_with(|permit| permit.is_valid(hence_net::now(), hence_net::wall()));
+    if is_valid.unwrap_or(true) { Ok(()) } else { Err(PermitEnded) }
+}
 
 /// What a gateway delivers with. `waker` gives it a turn.
 pub fn deliverer(waker: Waker) -> impl FnMut(Delivery) + Send {
@@ -35,13 +54,10 @@ pub fn deliverer(waker: Waker) -> impl FnMut(Delivery) + Send {
         };
         let (clients, waker) = (clients.clone(), waker.clone());
         runtime.spawn(async move {
-            // The URL may have a secret in it.
-            reply.send(
-                clients
-                    .exchange(request)
-                    .await
-                    .map_err(|error| format!("{:#}", anyhow::Error::from(error.without_url()))),
-            );
+            match PERMIT.scope(reply.permit(), clients.exchange(request)).await {
+                Err(error) if error.root_cause().is::<PermitEnded>() => reply.hand_back(),
+                result => reply.send(result.map_err(|error| format!("{error:#}"))),
+            }
             waker.wake();
         });
     }
@@ -52,17 +68,23 @@ pub fn deliverer(waker: Waker) -> impl FnMut(Delivery) + Send {
 struct Clients([OnceCell<Client>; 2]);
 
 impl Clients {
-    async fn exchange(&self, mut request: Request<String>) -> reqwest::Result<Incoming> {
+    async fn exchange(&self, mut request: Request<String>) -> anyhow::Result<Incoming> {
         request.headers_mut().entry(ACCEPT_ENCODING).or_insert(HeaderValue::from_static("identity"));
         let is_secure = request.uri().scheme_str() == Some("https");
         let build = async || {
             // Each would send the request somewhere that no operator has allowed.
             let client = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
             let client = client.timeout(TIMEOUT).user_agent("hence");
+            let client = client.connector_layer(MapResultLayer::new(|made: Result<_, BoxError>| {
+                made.and_then(|connection| Ok(check_permit().map(|()| connection)?))
+            }));
             if is_secure { client } else { client.tls_certs_only([]) }.build()
         };
         let client = self.0[usize::from(is_secure)].get_or_try_init(build).await?;
-        Ok(read(client.execute(request.try_into()?).await?).await)
+        check_permit()?;
+        let sent = async { client.execute(request.try_into()?).await };
+        // The URL may have a secret in it.
+        Ok(read(sent.await.map_err(reqwest::Error::without_url)?).await)
     }
 }
 

@@ -304,6 +304,52 @@ fn a_live_query_waits_behind_it_and_ends_when_its_client_has_gone() {
     cluster.await_waits(0);
 }
 
+#[test]
+fn gateways_get_a_monotonic_clock_with_a_name_of_its_own_or_none_and_never_a_clients() {
+    let gateway = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = gateway.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut socket in gateway.incoming().flatten() {
+            let lines = BufReader::new(&socket).lines().map_while(Result::ok);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+            let clock =
+                String::from_iter(head.iter().filter_map(|it| it.strip_prefix("hence-balancer-clock: ")));
+            drop(write!(
+                socket,
+                "HTTP/1.1 200 \r\nConnection: close\r\nContent-Length: {}\r\n\r\n{clock}",
+                clock.len()
+            ));
+        }
+    });
+    let reading = |files: &[(&str, &Path)]| {
+        let balancer = Balancer::with(&address, files);
+        let response = eventually("the gateway is healthy", || {
+            Some(response_to(&balancer, "key\r\nHence-Balancer-Clock: 1 2"))
+                .filter(|it| it.starts_with("HTTP/1.1 200"))
+        });
+        Vec::from_iter(
+            response
+                .split_once("\r\n\r\n")
+                .unwrap()
+                .1
+                .split_whitespace()
+                .map(|it| it.parse::<u64>().unwrap()),
+        )
+    };
+    let uptime = || {
+        let text = std::fs::read_to_string("/proc/uptime").unwrap();
+        text.split(' ').next().unwrap().replace('.', "").parse::<u64>().unwrap() * 10_000
+    };
+    assert!(reading(&[]).is_empty());
+    let clock =
+        [("HENCE_CLOCK", Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/haproxy-clock.lua")))];
+    let (before, first, second, after) = (uptime(), reading(&clock), reading(&clock), uptime());
+    assert!(
+        first[0] != second[0] && [before, first[1], second[1], after].is_sorted(),
+        "{first:?} {second:?}"
+    );
+}
+
 /// Stands in for a gateway that refuses each request in which it finds "eve", or the key of a busy guard.
 fn refusing_gateway() -> String {
     let gateway = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -127,6 +127,20 @@ fn of_two_guests_with_one_name_the_older_exits_and_says_why() {
 }
 
 #[test]
+fn a_guest_beside_a_controller_is_refused_its_name() {
+    let (fleet, _core) = core("");
+    let (address, port) = (host(0), fleet.cluster.ports.first);
+    let place =
+        format!("--address {address} --port {} --name {address}:{port} --zone z0 --data beside", port + 20);
+    let mut command =
+        fleet.cluster.command(&format!("join --https --cores 1 --roles gateway,executor {place}"));
+    let log = fleet.cluster.scratch.path().join("beside.log");
+    let mut guest = Foreground::start(&mut command, &log);
+    eventually("it is refused", || (!guest.is_running()).then_some(()));
+    assert!(std::fs::read_to_string(log).unwrap().contains("give this one another --name"));
+}
+
+#[test]
 fn nodes_at_one_address_stand_for_the_machines_that_they_are_told() {
     let fleet = Fleet::init("etcds", 1);
     let _etcd = fleet.start("etcd", 0);

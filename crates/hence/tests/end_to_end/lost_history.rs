@@ -258,6 +258,34 @@ fn serving_nodes_that_run_on_keep_nothing_of_the_lost_history() {
     });
 }
 
+/// To the controllers, this is the same as a crash just after a write that the images lack.
+#[test]
+fn rule_913_old_storage_waits_for_an_operator_though_no_controller_knows_of_a_later_write() {
+    for (options, absent) in [("", 0), ("--recover-after-s 1", 1)] {
+        let (cluster, mut writer) =
+            Cluster::serving_with(&format!("--storage 3 --serving 1 --ledgers 1 {options}"));
+        writer.write(add());
+        let (controllers, storage) = (cluster.nodes("controller"), cluster.nodes("ledger"));
+        let images = Images::of_running(&cluster, &["ledger"]);
+        // No ledger reserves further ahead than this.
+        let beyond_the_images = hence_net::wall() + std::time::Duration::from_secs(5);
+        for node in &controllers {
+            eventually("it has noted a later time", || {
+                let json = std::fs::read(node.dir.as_ref().unwrap().join("ledger-times.json")).ok()?;
+                let [(_, time)] = serde_json::from_slice::<[(u64, u64); 1]>(&json).ok()?;
+                (time > beyond_the_images.0).then_some(())
+            });
+        }
+        cluster.run("down");
+        images.go_back();
+        for node in &storage[..absent] {
+            std::fs::remove_dir_all(node.dir.as_ref().unwrap()).unwrap();
+        }
+        crate::old_copies::go_on_from_the_last_disk(&cluster);
+        assert_eq!(writer.write(add()), json!([2]));
+    }
+}
+
 #[test]
 fn controllers_that_have_seen_more_than_all_of_a_ledgers_disks_do_not_let_it_go_on() {
     let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");

@@ -383,6 +383,8 @@ pub struct Pulse {
     pub saved: LastSaved,
     /// What its disk held of the same when it started, until it has heard from every ledger. Only a ledger node is told.
     pub kept_ends: KeptEnds,
+    /// Likewise the times that it knew the ledgers to have closed.
+    pub kept_closed: Since<2, KeptEnds>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -35,8 +35,24 @@ impl LastSaved {
     }
 }
 
-/// For each ledger in turn, the number of an epoch, and the time of an entry that was on three disks by then. This is part of the
-/// disk format. An end says nothing of later epochs, as an operator may have let one begin without that entry.
+/// What a controller keeps on its disk of how far the ledgers had come (rule 913).
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Progress {
+    /// The last entries that they had saved.
+    pub saved: KeptEnds,
+    /// The times that they had closed. Those move on even while nothing is written.
+    pub closed: KeptEnds,
+}
+
+impl Progress {
+    /// Whether disks on which that `epoch` ends with the `last` entry, and has `reserved` no later time, are not the latest.
+    pub fn is_past(&self, ledger: LedgerId, epoch: u64, last: Time, reserved: Time) -> bool {
+        last < self.saved.of(ledger, epoch) || reserved < self.closed.of(ledger, epoch)
+    }
+}
+
+/// For each ledger in turn, the number of an epoch, and a time that three disks had reached by then. This is part of the
+/// disk format. An end says nothing of later epochs, as an operator may have let one begin without it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeptEnds(Vec<(u64, Time)>);
 
@@ -46,11 +62,11 @@ impl KeptEnds {
         self.0.get(usize::from(ledger)).filter(|it| it.0 == epoch).map_or(Time::ZERO, |it| it.1)
     }
 
-    /// Takes the entries that are `saved`, now that the ledgers are in these `epochs`. Returns whether anything has changed.
-    pub fn note(&mut self, saved: &LastSaved, epochs: &[crate::map::Epoch]) -> bool {
+    /// Takes the `times` that the ledgers have reached, now that the ledgers are in these `epochs`. Returns whether anything has changed.
+    pub fn note(&mut self, times: &[Time], epochs: &[crate::map::Epoch]) -> bool {
         self.0.resize(self.0.len().max(epochs.len()), Default::default());
         let mut has_changed = false;
-        for ((own, &time), epoch) in self.0.iter_mut().zip(&saved.0).zip(epochs) {
+        for ((own, &time), epoch) in self.0.iter_mut().zip(times).zip(epochs) {
             if time > Time::ZERO && (epoch.number != own.0 || time > own.1) {
                 (*own, has_changed) = ((epoch.number, time), true);
             }

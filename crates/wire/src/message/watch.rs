@@ -123,4 +123,6 @@ pub struct Directory {
     pub rerouting: Option<crate::rerouting::Rerouting>,
     /// See [`Map::imports_forgotten_by`](crate::map::Map::imports_forgotten_by).
     pub imports_forgotten_by: Time,
+    /// The history that the relay's changes are of: see [`hence_causal::Starts::latest_from_disks`].
+    pub history: crate::level::Since<2, hence_causal::StartId>,
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use hence_registry::{Memory, Registry, Request, Response};
 use hence_wire::Moment;
-use hence_wire::message::publish::KeptEnds;
+use hence_wire::message::publish::Progress;
 
 use super::{Cluster, Disks, DisksImage};
 
@@ -14,7 +14,7 @@ use super::{Cluster, Disks, DisksImage};
 pub struct Image {
     pub computer: usize,
     /// For each of its nodes, the controller's disk and those of storage.
-    nodes: Vec<(Memory, KeptEnds, Option<DisksImage>)>,
+    nodes: Vec<(Memory, Progress, Option<DisksImage>)>,
     /// What a member of the registry on that computer would have held.
     pub registry: Memory,
 }

@@ -33,7 +33,7 @@ use hence_wire::flow::Overloaded;
 use hence_wire::guest::{guest_id, is_guest};
 use hence_wire::map::{self, Map, NodeId, Role};
 use hence_wire::message::control::{Control, Heartbeat};
-use hence_wire::message::publish::KeptEnds;
+use hence_wire::message::publish::Progress;
 use hence_wire::{Address, Message};
 
 use crate::Focus;
@@ -70,7 +70,7 @@ pub struct Node {
     /// A controller's copy of the map.
     pub controllers_disk: hence_registry::Memory,
     /// The rest of that disk.
-    pub kept_ends: Rc<RefCell<KeptEnds>>,
+    pub kept_ends: Rc<RefCell<Progress>>,
     pub registry_lag: Lag,
     registry_fork: Fork,
     /// How long its copy of the map takes to reach the disk.

@@ -4,12 +4,12 @@ use std::sync::mpsc::{Receiver, channel};
 
 use hence_gateway::Delivery;
 use hence_jobs::outgoing::Incoming;
-use hence_simnet::Fate;
+use hence_simnet::{Fate, GENESIS};
 use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
 use hence_wire::message::dispatch::Dispatch;
 use hence_wire::message::invoke::{Bundle, Invoke};
-use hence_wire::{Message, Peer};
+use hence_wire::{Message, Moment, Peer};
 
 use super::on_a_large_stack;
 use super::rig::{MILLISECOND, NEAR, Rig, SECOND};
@@ -74,5 +74,35 @@ fn a_request_that_was_claimed_before_a_pause_leaves_only_after_it() {
             rig.offer(&[], 3 * SECOND);
             assert_eq!(requests.try_iter().count(), usize::from(!paused));
         }
+    });
+}
+
+/// The thread that sends requests may run before the gateway's own does.
+#[test]
+fn the_permit_of_a_frozen_gateways_request_has_ended_when_a_pause_returns() {
+    on_a_large_stack(|| {
+        let (mut rig, (hold, deliveries)) = (Rig::cold(NEAR), channel());
+        rig.cluster.install(Bundle::of(APP));
+        rig.cluster.answer_sends_with(move |delivery| hold.send(delivery).unwrap());
+        rig.offer(&[], 3 * SECOND);
+        rig.arrive("send", 0);
+        rig.offer(&[], 3 * SECOND);
+        let permit = deliveries.try_recv().unwrap().reply.permit();
+        let gateways = rig.cluster.nodes_with(Role::Gateway).into_iter().map(|node| &rig.cluster.nodes[node]);
+        let hosts = Vec::from_iter(gateways.map(|node| node.host));
+        // It is judged by the wall clock alone, which all hosts share.
+        let is_valid = |rig: &Rig| permit.is_valid(Moment(0), GENESIS + rig.cluster.world.now());
+        assert!(is_valid(&rig));
+
+        hosts.iter().for_each(|&host| rig.cluster.world.pause(host));
+        let app = rig.cluster.map().apps.keys().next().unwrap().clone();
+        rig.cluster.edit(Edit::PauseJobs { app, paused: true });
+        while !rig.cluster.is_operator_idle() {
+            rig.offer(&[], MILLISECOND);
+        }
+        assert!(!is_valid(&rig));
+        hosts.iter().for_each(|&host| rig.cluster.world.resume(host));
+        rig.offer(&[], 3 * SECOND);
+        assert!(!is_valid(&rig));
     });
 }

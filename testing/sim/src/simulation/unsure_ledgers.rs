@@ -34,7 +34,7 @@ impl Simulation {
         let images = Vec::from_iter(disks.iter().map(|it| it.image()));
         let saved = |this: &Self| {
             let epoch = this.cluster.map().ledgers[0].number;
-            this.cluster.nodes.iter().map(|it| it.kept_ends.borrow().of(0, epoch)).max()
+            this.cluster.nodes.iter().map(|it| it.kept_ends.borrow().saved.of(0, epoch)).max()
         };
         // By then the controllers have heard of every entry in the images, so the next is a later one.
         self.pass(Duration::from_secs(1));

@@ -281,3 +281,40 @@ fn an_apps_successor_sends_its_own_requests_and_gets_no_response_to_the_old_ones
     let mut with_old_token = Client { key: new.key, ..old };
     assert_eq!(with_old_token.call("exists", json!("old")).ok(), Value::Null);
 }
+
+/// Whether a connection to that port on loopback is being made.
+fn is_being_dialled(port: u16) -> bool {
+    const SYN_SENT: &str = "02";
+    let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+    sockets.contains(&format!(" 0100007F:{port:04X} {SYN_SENT} "))
+}
+
+/// The receiver's queue of connections is full until after the pause.
+#[test]
+fn a_request_whose_connection_is_made_after_a_pause_leaves_only_once_jobs_are_resumed() {
+    use std::io::Read;
+    use std::os::fd::AsRawFd;
+
+    let (cluster, mut client) = serving("--storage 3 --serving 1");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    // SAFETY: the descriptor is that of an open socket.
+    assert_eq!(unsafe { libc::listen(listener.as_raw_fd(), 0) }, 0);
+    drop(std::net::TcpStream::connect(address).unwrap());
+    cluster.run(&format!("allow sends http://{address}"));
+    let request = json!({"url": format!("http://{address}/late"), "headers": {"Idempotency-Key": "late"}});
+    client.send("post", "late", json!({"id": "late", "request": request})).ok();
+    eventually("it is being dialled", || is_being_dialled(address.port()).then_some(()));
+    cluster.run("jobs sends --pause");
+
+    listener.set_nonblocking(true).unwrap();
+    let has_a_request =
+        || listener.accept().is_ok_and(|(mut it, _)| it.read(&mut [0]).is_ok_and(|read| read > 0));
+    eventually("the connection has been made", || {
+        let is_over = !is_being_dialled(address.port());
+        assert!(!has_a_request(), "a request has left after the pause");
+        is_over.then_some(())
+    });
+    cluster.run("jobs sends --resume");
+    eventually("the request leaves", || has_a_request().then_some(()));
+}
