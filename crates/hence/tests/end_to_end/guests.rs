@@ -129,7 +129,12 @@ fn of_two_guests_with_one_name_the_older_exits_and_says_why() {
 #[test]
 fn a_guest_beside_a_controller_is_refused_its_name() {
     let (fleet, _core) = core("");
-    let (address, port) = (host(0), fleet.cluster.ports.first);
+    let _controller = fleet.join(3, "controller");
+    eventually("it has joined", || {
+        fleet.cluster.run_until_it_succeeds("status");
+        (fleet.cluster.nodes("controller").len() == 4).then_some(())
+    });
+    let (address, port) = (host(3), fleet.cluster.ports.first);
     let place =
         format!("--address {address} --port {} --name {address}:{port} --zone z0 --data beside", port + 20);
     let mut command =
