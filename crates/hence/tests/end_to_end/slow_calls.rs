@@ -150,21 +150,16 @@ fn what_a_slow_call_has_read_stays_out_of_the_keys_next_life() {
 
 #[test]
 fn a_late_first_call_is_not_counted_in_the_next_window_however_often_it_is_late() {
-    const WINDOW: u64 = 200;
     let mut rig = Rig::new();
-    let work = rig.work(2 * u128::from(WINDOW));
-    let hit = [json!(["calls.add", "ada", 1]), json!(["calls.window", "ada", WINDOW])];
-    let slow = rig.begin(json!([["calls.add", "ada", 1000], hit[1], work]));
-    let mut counts = Vec::new();
-    while !slow.is_finished() {
-        counts.push(rig.play(json!([hit[0], hit[1], ["calls.get", "ada"]])));
+    let work = rig.work(600);
+    for (id, runs) in [("late once", 1), ("late thrice", 3)] {
+        let slow = rig.begin(json!([["calls.add", id, 1000], ["calls.lasts", id, 20], ["log", id], work]));
+        while rig.cluster.run("logs shop").matches(id).count() < runs && !slow.is_finished() {}
+        sleep(Duration::from_millis(30));
+        let next = rig.play(json!([["calls.add", id, 1], ["calls.lasts", id, HOUR_MS]])).0;
+        let is_of_last_window = slow.join().unwrap().0 + 20 < next;
+        assert!(!is_of_last_window || rig.read(json!(["calls.get", id])).1 == 1, "{id}");
     }
-    counts.extend((0..5).map(|_| rig.play(json!([hit[0], hit[1], ["calls.get", "ada"]]))));
-    let window = slow.join().unwrap().0 / WINDOW;
-    assert_eq!(
-        counts.iter().find(|(now, count)| count.as_u64() >= Some(1000) && now / WINDOW != window),
-        None
-    );
     // With nobody else, a call that always outlasts its date is still answered.
     rig.play(json!([["calls.add", "bob", 1], ["calls.lasts", "bob", 1], work]));
     assert_eq!(rig.read(json!(["calls.get", "bob"])).1, 0);
@@ -228,11 +223,14 @@ fn rule_926_a_guarded_call_is_not_saved_with_a_time_before_that_of_one_which_mis
     rig.cluster.wait_for_executors(3);
     let work = rig.work(300);
     for id in (0..4).map(|round| round.to_string()) {
-        let call = |mut client: Client, steps| client.call("inTurn", json!({"id": id, "steps": steps})).ok();
+        let call = |gateway: usize, steps| {
+            let gateways = rig.client.gateways.iter().cycle().skip(gateway).take(1).cloned().collect();
+            Client { gateways, ..rig.client.clone() }.call("inTurn", json!({"id": id, "steps": steps})).ok()
+        };
         std::thread::scope(|scope| {
-            let slow = scope.spawn(|| call(rig.client.clone(), json!([work, ["notes.put", id, "paid"]])));
-            sleep(Duration::from_millis(100));
-            let looks = together(3, |_| call(rig.client.clone(), json!([["notes.get", id]])));
+            let slow = scope.spawn(|| call(0, json!([work, ["notes.put", id, "paid"]])));
+            sleep(Duration::from_millis(50));
+            let looks = [1, 2].map(|gateway| call(gateway, json!([["notes.get", id]])));
             let paid_at = slow.join().unwrap()["now"].as_u64();
             assert!(
                 looks.iter().all(|it| it["results"][0] == "paid" || it["now"].as_u64() <= paid_at),
