@@ -41,8 +41,11 @@ declare module "hence" {
      * and after this request's earlier ones (but for those of a callee that threw), whatever the clocks say.
      */
     orderedId(): string;
-    /** The request sees every write that was saved over this many milliseconds before `now()`. That is a few tens, or more during a fault. */
-    lag(): number;
+    /**
+     * Has the request see every write that was saved over `ms` milliseconds before it began. If its snapshot is older, as during
+     * a fault, it runs again once there is a newer one.
+     */
+    maxLag(ms: number): void;
     /**
      * Has an exported mutation run later, as a request of its own, and gives that job's id. The job is saved with this
      * request's writes or not at all. It sees all that this request saw and wrote, has its `user`, and its own writes apply

@@ -165,9 +165,12 @@ pub trait Host {
     }
 
     /// The time of the snapshot that the request reads.
-    fn snapshot(&self, call: CallId) -> hence_causal::Time {
-        hence_causal::Time::from_millis(self.now(call))
+    fn snapshot(&self, _call: CallId) -> hence_causal::Time {
+        hence_causal::Time::ZERO
     }
+
+    /// Has this run not count, and the request run again, if its snapshot is more than `lag` behind its time.
+    fn limit_lag(&mut self, _call: CallId, _lag: std::time::Duration) {}
 
     /// The request's time, in Unix milliseconds.
     fn now(&self, call: CallId) -> u64;

@@ -225,14 +225,13 @@ fn a_post_reaches_a_follower_whom_a_stalled_ledger_had_kept_out_of_its_snapshot(
             let (reader, author) = &pairs[number];
             call("follow", json!({ "user": reader, "targets": [author] }));
             std::thread::sleep(Duration::from_millis(1100));
-            call("post", json!({ "user": author, "text": "" }))["id"].take()
+            let mut session = key.stranger();
+            (session.call("post", json!({ "user": author, "text": "" })).ok()["id"].take(), session)
         })
     });
-    for ((reader, _), post) in pairs.iter().zip(posts) {
-        eventually("the follower has the post, once", || {
-            let items = call("timeline", json!({ "user": reader }))["items"].take();
-            (items[0]["id"] == post && items[1].is_null()).then_some(())
-        });
+    for ((reader, _), (post, mut session)) in pairs.iter().zip(posts) {
+        let items = session.call("timeline", json!({ "user": reader })).ok()["items"].take();
+        assert!(items[0]["id"] == post && items[1].is_null(), "{reader} has {items}");
     }
 }
 

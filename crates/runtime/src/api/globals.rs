@@ -55,7 +55,7 @@ pub fn install_globals(engine: &Engine) -> Attempt<()> {
     engine.natives.install(vm, context.get(), "secret", Native::Secret)?;
     engine.natives.install(vm, context.get(), "schedule", Native::Schedule)?;
     engine.natives.install(vm, context.get(), "send", Native::Send)?;
-    engine.natives.install(vm, context.get(), "lag", Native::Lag)?;
+    engine.natives.install(vm, context.get(), "maxLag", Native::MaxLag)?;
     engine.natives.install(vm, context.get(), "orderedId", Native::OrderedId)?;
     let script = vm.run_script("hence?AppError", include_str!("app_error.js"))?;
     let user = engine.natives.function(vm, "user", Native::User)?;

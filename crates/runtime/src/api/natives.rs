@@ -47,7 +47,7 @@ pub(super) enum Native {
     Uuid,
     OrderedId,
     Now,
-    Lag,
+    MaxLag,
     Random,
     Log(&'static str),
     PromiseAll,
@@ -185,7 +185,7 @@ pub fn dispatch(engine: &Engine, number: u16, this: Ref, arguments: &[Ref]) -> A
         Native::Uuid => context::uuid(engine, this),
         Native::OrderedId => context::ordered_id(engine, this),
         Native::Now => context::now(engine, this).map(|now| Js::number(now as f64)),
-        Native::Lag => context::lag(engine, this).map(|lag| Js::number(lag as f64)),
+        Native::MaxLag => context::max_lag(engine, this, argument(0)),
         Native::Random => context::random(engine),
         Native::Log(level) => context::log(engine, level, arguments),
     }
