@@ -4,8 +4,8 @@
 //! refuses every dated key from before the export, and [those that such lines list](super::used_keys). Every ledger has
 //! heard of that before the import's input ends, and so before any of its lines shows.
 //!
-//! Nor does the input end until cluster time has reached that date. Ordered ids and a stream's versions are cluster times, and
-//! would otherwise go back.
+//! Nor does the input end until cluster time has reached that date, or the line's `time` if the exported cluster's was further on.
+//! Ordered ids and a stream's versions are cluster times, and would otherwise go back.
 
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
@@ -27,7 +27,7 @@ use crate::terminal::wait;
 const START: &[u8] = br#"{"exported""#;
 /// A later date is refused, as nothing can undo it, and no dated key would be taken until it had come.
 const MAX_AHEAD: Duration = Duration::from_secs(60);
-const AHEAD: &str = "this export is dated in the future: check the clocks of both clusters, and of the machines that ran the commands";
+const AHEAD: &str = "this export is dated in the future: check the clocks of both machines, and `hence clock` of both clusters";
 const LOOK_AT_TIME_EVERY: Duration = Duration::from_millis(50);
 const MAX_NAMESPACE_BYTES: usize = 256;
 pub const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
@@ -36,6 +36,8 @@ pub const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
 #[serde(deny_unknown_fields)]
 struct Header {
     exported: u64,
+    #[serde(default)]
+    time: u64,
     #[serde(default)]
     used: Vec<UsedKey>,
     #[serde(default)]
@@ -47,6 +49,9 @@ struct Header {
 pub struct ExportDate {
     read: AtomicU64,
     applied: AtomicU64,
+    /// The cluster time that must be reached, and the last that was.
+    time: AtomicU64,
+    reached: AtomicU64,
     /// When cluster time was last found to be before it.
     was_ahead: Mutex<Option<Instant>>,
     /// Those whose keys have no receipts yet.
@@ -62,6 +67,7 @@ impl ExportDate {
                 let end = memchr::memchr(b'\n', rest).unwrap_or(rest.len());
                 let bad = |why| BadLine { index: memchr::memchr_iter(b'\n', before).count() as u64, why };
                 let header = parse_header(&rest[..end]).map_err(bad)?;
+                self.time.fetch_max(header.exported.max(header.time), SeqCst);
                 self.read.fetch_max(header.exported, SeqCst);
                 self.used
                     .lock()
@@ -76,6 +82,7 @@ impl ExportDate {
     /// Whether the ledgers have yet to hear of a date or a key that has been read.
     pub fn is_pending(&self) -> bool {
         self.applied.load(SeqCst) < self.read.load(SeqCst)
+            || self.reached.load(SeqCst) < self.time.load(SeqCst)
             || !self.used.lock().expect("a panic aborts").is_empty()
     }
 
@@ -86,23 +93,29 @@ impl ExportDate {
             used_keys::save(cluster, app, &used, &apps)?;
         }
         let date = self.read.load(SeqCst);
-        if date <= self.applied.load(SeqCst) {
-            return Ok(());
-        }
-        let mut was_ahead = self.was_ahead.lock().expect("a panic aborts");
-        if was_ahead.is_some_and(|then| then.elapsed() < LOOK_AT_TIME_EVERY) {
-            return Ok(());
-        }
-        let status = cluster.status()?;
-        if date > status.frontier.as_millis() {
-            ensure!(date <= (status.frontier + status.frontier_age + MAX_AHEAD).as_millis(), AHEAD);
-            *was_ahead = Some(Instant::now());
+        if !self.has_reached_time(cluster)? || date <= self.applied.load(SeqCst) {
             return Ok(());
         }
         let version = cluster.edit(Edit::ExpireKeys(Time::from_millis(date)))?.version;
         await_ledgers("Expiring the exported cluster's keys", version, cluster)?;
         self.applied.store(date, SeqCst);
         Ok(())
+    }
+
+    /// It does not wait, as the import must go on meanwhile.
+    fn has_reached_time(&self, cluster: &Cluster) -> Result<bool> {
+        let (time, mut was_ahead) = (self.time.load(SeqCst), self.was_ahead.lock().expect("a panic aborts"));
+        if time > self.reached.load(SeqCst)
+            && was_ahead.is_none_or(|then| then.elapsed() >= LOOK_AT_TIME_EVERY)
+        {
+            let status = cluster.status()?;
+            // A frontier is zero just after the controllers have restarted.
+            let latest = status.frontier + status.frontier_age + MAX_AHEAD;
+            ensure!(time <= latest.as_millis() || status.frontier == Time::ZERO, AHEAD);
+            self.reached.store(status.frontier.as_millis(), SeqCst);
+            *was_ahead = Some(Instant::now());
+        }
+        Ok(time <= self.reached.load(SeqCst))
     }
 }
 

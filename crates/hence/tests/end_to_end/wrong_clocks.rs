@@ -324,3 +324,16 @@ fn a_fast_clock_neither_shortens_a_backup_nor_hides_its_dates() {
         assert_eq!(client.call("count", json!({"id": "paid"})).ok(), paid);
     }
 }
+
+#[test]
+fn a_cluster_that_is_ahead_of_its_clocks_imports_its_own_export() {
+    let mut clocked = Clocked::serving(APP, "");
+    clocked.call("add", "moved");
+    clocked.set_clock(-3600);
+    let mut copy = clocked.cluster.deploy(&clocked.cluster.write_app("copy", APP));
+    succeeds(&mut clocked.command("export app out"));
+    let files = crate::offline_export::files_of_lines(&clocked.cluster.scratch.path().join("out"));
+    assert!(files.iter().any(|file| std::fs::read_to_string(file).unwrap().contains(r#""time":"#)));
+    succeeds(clocked.command("import copy").args(files));
+    assert_eq!(copy.send("count", "no date", json!({"id": "moved"})).ok(), 1);
+}

@@ -26,6 +26,8 @@ use crate::cluster::{Cluster, app_named, keep_new_files_private};
 use crate::terminal::print;
 
 const MAX_THREADS: usize = 8;
+/// Cluster time may be this far ahead of a clock that is right.
+const USUAL_SKEW: Duration = Duration::from_secs(1);
 /// The folder for families that the app's code no longer declares, which an import would refuse.
 const RETIRED: &str = "retired";
 
@@ -66,8 +68,10 @@ struct Draft {
     scratch: TempDir,
     /// Each folder to write to, and its families by name.
     outputs: Vec<(PathBuf, BTreeMap<Family, Text>)>,
-    /// Since 1970. The cluster may have applied any idempotency key that is dated earlier, and its keys hold no later cluster time.
+    /// Since 1970. The cluster may have applied any idempotency key that is dated earlier.
     date: Duration,
+    /// Its keys hold no later cluster time, in milliseconds. It is left out unless it is later than `date`.
+    time: Option<u64>,
 }
 
 /// A file in each of a draft's outputs.
@@ -147,12 +151,16 @@ impl Draft {
             scratch: beside()?,
             outputs,
             date: UNIX_EPOCH.elapsed()?,
+            time: None,
         })
     }
 
     /// Notes that its keys may hold cluster times up to this one, which may be ahead of this machine's clock. It comes before any part.
     fn reach(&mut self, time: Time) {
-        self.date = self.date.max(Duration::from_millis(time.as_millis() + 1));
+        match Duration::from_millis(time.as_millis() + 1) {
+            time if time <= self.date + USUAL_SKEW => self.date = self.date.max(time),
+            time => self.time = Some(time.as_millis() as u64),
+        }
     }
 
     /// `read` shows its argument the cluster's receipts. There is no file unless it needs one.
@@ -173,7 +181,8 @@ impl Draft {
         let begin = |(folder, families): &(PathBuf, BTreeMap<_, _>)| {
             let mut file =
                 BufWriter::with_capacity(1 << 20, File::create_new(folder.join(format!("{number}.jsonl")))?);
-            writeln!(file, r#"{{"exported":{}}}"#, self.date.as_millis())?;
+            let time = self.time.map(|time| format!(r#","time":{time}"#)).unwrap_or_default();
+            writeln!(file, r#"{{"exported":{}{time}}}"#, self.date.as_millis())?;
             Ok(Lines::new(families.clone(), file, tempfile::tempfile_in(&self.scratch)?))
         };
         self.outputs.iter().map(begin).collect()
