@@ -1,6 +1,6 @@
 // Bringing in old threads from elsewhere, under the ids that they already have.
 import { mutation, type FeedFamily, type MutationContext, type QueryContext } from "hence";
-import { addToAccount } from "./deletion";
+import { checkLater } from "./deletion";
 import { timeOf } from "./delivery";
 import { checkNames, checkText } from "./limits";
 import { archivedPosts, findPost, inbox, isAccount, outbox, postsOfAccount, reactionCounts, replies, replyCounts } from "./state";
@@ -43,7 +43,7 @@ export const addOldThreads = mutation({ guard: "all" }, async (ctx, args: { thre
     if (parent !== null) replies.append(ctx, parent, id);
   }
   // Others' replies keep their places, so a deleted account's posts are taken in, and then erased.
-  for (const user of new Set(posts.map((post) => post.author).filter(isAccount))) ctx.schedule(addToAccount, { user });
+  checkLater(ctx, new Set(posts.map((post) => post.author).filter(isAccount)));
   for (const thread of fresh) {
     if (thread.reactions > 0) reactionCounts.add(ctx, thread.id, thread.reactions);
     if (thread.replies.length > 0) replyCounts.add(ctx, thread.id, thread.replies.length);

@@ -3,6 +3,8 @@ import { AppError, mutation, type Mutation, type MutationContext, type QueryCont
 import * as state from "./state";
 
 const A_JOB = 500;
+/** A job may have 64 KiB of arguments, and a character may take six bytes of JSON. */
+const CHARACTERS_A_JOB = 10_000;
 
 /**
  * All that a signed-in user does takes turns on `$user`, so none of it comes after this. It answers `pending` if the
@@ -47,6 +49,24 @@ export const addToAccount = mutation(
     if (await state.deletedAccounts.get(ctx, user)) ctx.schedule(erase, { user });
   },
 );
+
+export const checkAccounts = mutation({ access: "internal" }, (ctx, { users }: { users: string[] }) => {
+  for (const user of users) ctx.schedule(addToAccount, { user });
+});
+
+/** Has `addToAccount` run for more accounts than one request may schedule jobs. */
+export function checkLater(ctx: MutationContext, accounts: Set<string>) {
+  let [users, length]: [string[], number] = [[], 0];
+  for (const user of accounts) {
+    if (users.length === A_JOB || length > CHARACTERS_A_JOB) {
+      ctx.schedule(checkAccounts, { users });
+      [users, length] = [[], 0];
+    }
+    users.push(user);
+    length += user.length;
+  }
+  if (users.length > 0) ctx.schedule(checkAccounts, { users });
+}
 
 /** For a request that adds to an account's lists. With the app's key it holds no guard, so it may race with the deletion. */
 export async function writeAs(ctx: MutationContext, account: string) {

@@ -220,6 +220,7 @@ struct Search {
     /// `None` until it has begun.
     unsearched: Option<Vec<[Bucket; 2]>>,
     failed: usize,
+    has_waited: bool,
 }
 
 impl Search {
@@ -240,6 +241,7 @@ impl Search {
                 !is_found
             })?;
             if is_found {
+                self.has_waited = true;
                 return Ok(true);
             }
             reader.scan(Hidden::Failed, &buckets, |_, id, _| {
@@ -253,6 +255,11 @@ impl Search {
                 reader.status = latest;
             }
         }
-        Ok(false)
+        // Those that had failed may have been retried since.
+        let is_stale = self.failed > 0 && self.has_waited;
+        if is_stale {
+            *self = Search::default();
+        }
+        Ok(is_stale)
     }
 }

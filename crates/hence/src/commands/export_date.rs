@@ -12,12 +12,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use hence_causal::Time;
 use hence_lattice::Text;
 use hence_store::import::BadLine;
 use hence_wire::map::Role;
-use hence_wire::message::admin::Edit;
+use hence_wire::message::admin::{Edit, Status};
 use serde::Deserialize;
 
 use super::used_keys::{self, UsedKey};
@@ -47,6 +47,8 @@ struct Header {
 /// The latest date in an import's input, in Unix milliseconds. Its reader raises it, and the command acts on it.
 #[derive(Default)]
 pub struct ExportDate {
+    /// What cluster time was at some moment, if that is known.
+    clock: Option<(Time, Instant)>,
     read: AtomicU64,
     applied: AtomicU64,
     /// The cluster time that must be reached, and the last that was.
@@ -59,6 +61,11 @@ pub struct ExportDate {
 }
 
 impl ExportDate {
+    pub fn new(status: &Status) -> ExportDate {
+        let clock = status.date.map(|date| (date.max(status.frontier), Instant::now()));
+        ExportDate { clock, ..ExportDate::default() }
+    }
+
     /// Notes the headers among some lines, and blanks them. There are several if exports have been concatenated.
     pub fn take_headers(&self, text: &mut [u8]) -> Result<(), BadLine> {
         for start in Vec::from_iter(memchr::memmem::find_iter(text, START)) {
@@ -66,7 +73,8 @@ impl ExportDate {
             if before.last().is_none_or(|&byte| byte == b'\n') {
                 let end = memchr::memchr(b'\n', rest).unwrap_or(rest.len());
                 let bad = |why| BadLine { index: memchr::memchr_iter(b'\n', before).count() as u64, why };
-                let header = parse_header(&rest[..end]).map_err(bad)?;
+                let header = parse_header(&rest[..end], self.clock.map(|(time, then)| time + then.elapsed()))
+                    .map_err(bad)?;
                 self.time.fetch_max(header.exported.max(header.time), SeqCst);
                 self.read.fetch_max(header.exported, SeqCst);
                 self.used
@@ -108,11 +116,7 @@ impl ExportDate {
         if time > self.reached.load(SeqCst)
             && was_ahead.is_none_or(|then| then.elapsed() >= LOOK_AT_TIME_EVERY)
         {
-            let status = cluster.status()?;
-            // A frontier is zero just after the controllers have restarted.
-            let latest = status.frontier + status.frontier_age + MAX_AHEAD;
-            ensure!(time <= latest.as_millis() || status.frontier == Time::ZERO, AHEAD);
-            self.reached.store(status.frontier.as_millis(), SeqCst);
+            self.reached.store(cluster.status()?.frontier.as_millis(), SeqCst);
             *was_ahead = Some(Instant::now());
         }
         Ok(time <= self.reached.load(SeqCst))
@@ -130,10 +134,13 @@ pub fn await_ledgers(activity: &'static str, version: u64, cluster: &Cluster) ->
     })
 }
 
-fn parse_header(line: &[u8]) -> Result<Header, String> {
+fn parse_header(line: &[u8], cluster_time: Option<Time>) -> Result<Header, String> {
     let header: Header = serde_json::from_slice(line)
         .map_err(|_| r#"an export's first line is {"exported":N}, with N in Unix milliseconds"#)?;
-    if header.exported > (hence_net::wall() + MAX_AHEAD).as_millis() {
+    let is_ahead = |date: u64, now: Time| date > (now + MAX_AHEAD).as_millis();
+    if is_ahead(header.exported, hence_net::wall())
+        || cluster_time.is_some_and(|now| is_ahead(header.exported.max(header.time), now))
+    {
         return Err(AHEAD.into());
     }
     if header.apps.iter().any(|name| name.len() > MAX_NAMESPACE_BYTES) {

@@ -136,7 +136,7 @@ impl Import {
         let threads = self.threads.map_or(cores.min(8), |threads| threads as usize);
         let (read, began) = (Arc::new(Counts::default()), Instant::now());
         let mut progress = Progress { bar: spinner("Importing"), read: &read, total_bytes, shown: began };
-        let (export, jobs) = (Arc::new(ExportDate::default()), Arc::new(JobsCheck::default()));
+        let (export, jobs) = (Arc::new(ExportDate::new(&status)), Arc::new(JobsCheck::default()));
         let (tell_end, ends) = channel();
         let input = |waker| Files {
             paths: self.files.clone().into(),

@@ -134,6 +134,9 @@ fn an_export_that_is_ahead_of_cluster_time_takes_effect_only_once_that_has_caugh
     cluster.up("--storage 3");
     let source = "import { query } from 'hence'; export const now = query((ctx) => ctx.now());";
     let mut client = cluster.deploy(&cluster.write_app("app", source));
+    std::fs::write(cluster.scratch.path().join("export"), r#"{"exported":1,"time":4102444800000}"#).unwrap();
+    let refusal = cluster.refuses("import app export");
+    assert!(refusal.contains("dated in the future") && refusal.contains("nothing was imported"), "{refusal}");
     let exported = SystemTime::now() + Duration::from_secs(8);
     std::fs::write(cluster.scratch.path().join("export"), header(exported)).unwrap();
     cluster.run("import app export");

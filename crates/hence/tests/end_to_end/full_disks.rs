@@ -299,4 +299,5 @@ fn a_file_system_with_no_size_is_not_taken_for_a_full_one() {
     let disk = SmallDisks { folders: vec![cluster.dir()], cluster };
     disk.cluster.up("--storage 3 --serving 1");
     disk.cluster.deploy_contract().write(puts(0));
+    disk.cluster.run("down");
 }

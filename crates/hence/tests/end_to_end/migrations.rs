@@ -213,6 +213,6 @@ fn a_failed_job_that_is_retried_meanwhile_is_waited_for() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     let early = resumed.try_wait().unwrap();
     cluster.deploy(&cluster.write_app("copy", PRICES));
-    resumed.wait().unwrap();
-    assert!(early.is_none_or(|status| !status.success()), "it has succeeded while a job was still throwing");
+    assert!(resumed.wait().unwrap().success(), "it has taken a job that was retried for one that has failed");
+    assert_eq!(early, None, "it has ended while a job was still throwing");
 }

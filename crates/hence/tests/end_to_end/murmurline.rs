@@ -174,17 +174,19 @@ fn a_deleted_account_is_shown_nothing_and_nothing_more_is_kept_for_it() {
         key.call(function, arguments).thrown();
     }
     key.call("post", json!({ "user": "news", "text": "" })).ok();
-    let thread =
-        json!({ "id": "old", "author": "@eve", "text": "Eve's own words", "reactions": 0, "replies": [] });
+    // More accounts than a request may schedule jobs.
+    let reply =
+        |number| json!({ "id": format!("reply{number}"), "author": format!("@{number}"), "text": "" });
+    let replies = Value::from_iter((0..1100).map(reply));
+    let thread = json!({ "id": "old", "author": "@eve", "text": "Eve's own words", "reactions": 0, "replies": replies });
     key.call("addOldThreads", json!({ "threads": [thread] })).ok();
-    eventually("her old post is erased", || {
-        (cluster.run("state murmurline posts old") == "null").then_some(())
+    let mut exports = 0..;
+    let kept = eventually("her old post is erased", || {
+        let kept = crate::online_export::export(&cluster, "murmurline", &format!("out{}", exports.next()?));
+        (!kept.contains_key("archivedPosts/old")).then_some(kept)
     });
-    let kept = crate::online_export::export(&cluster, "murmurline", "out");
-    let mut kept = kept
-        .iter()
-        .filter(|(name, _)| name.contains("inbox") && name.contains("@eve") || name.contains("archived"));
-    assert!(kept.all(|(_, value)| value.as_array().is_none_or(Vec::is_empty)));
+    assert!(kept.contains_key("archivedPosts/reply0"));
+    assert!(kept.get("inbox/@eve").is_none_or(Value::is_null), "{}", kept["inbox/@eve"]);
 }
 
 #[test]
