@@ -61,6 +61,16 @@ impl Pending {
         !matches!(self.edit, Edit::Join(_) | Edit::Import(ImportEdit::Begin { .. } | ImportEdit::End { .. }))
     }
 
+    /// Whether it is made in its turn among the others that are. It would be declined if a later one went first.
+    fn keeps_its_place(&self) -> bool {
+        self.ticket.is_some() && self.is_remembered()
+    }
+
+    /// Whether later edits wait for it, as it needs only the registry's answer to go on.
+    fn holds_up_others(&self) -> bool {
+        self.keeps_its_place() && matches!(self.stage, Stage::Unread | Stage::Reading | Stage::Storing)
+    }
+
     /// Whether its caller would not know to make it again. A node that finds itself missing joins again, and an import
     /// goes no further until its parts' ends are saved.
     fn must_be_saved(&self) -> bool {
@@ -266,7 +276,7 @@ impl EditQueue {
         registry: &mut dyn Registry,
         io: &mut dyn Io,
     ) -> Option<Map> {
-        let mut chosen = None;
+        let (mut chosen, mut is_held_up) = (None, false);
         self.pending.retain_mut(|pending| {
             match pending.is_done(map) {
                 Ok(false) => {}
@@ -278,7 +288,11 @@ impl EditQueue {
                 }
             }
             // After a pause, its caller may have gone on to later commands that this would undo.
-            if pending.stage != Stage::Ready || chosen.is_some() || io.now() >= pending.deadline {
+            if chosen.is_some() || io.now() >= pending.deadline || (is_held_up && pending.keeps_its_place()) {
+                return true;
+            }
+            if pending.stage != Stage::Ready {
+                is_held_up |= pending.holds_up_others();
                 return true;
             }
             let mut draft = map.clone();
@@ -306,6 +320,7 @@ impl EditQueue {
             } else if council_may_change || draft.has_controllers_of(map) {
                 (pending.stage, chosen) = (Stage::Swapping, Some(draft));
             }
+            is_held_up |= pending.holds_up_others();
             true
         });
         chosen

@@ -254,7 +254,10 @@ fn edits_that_were_sent_together_to_one_controller_are_all_made_at_the_first_try
     let mut cluster = Cluster::start();
     cluster.edit(0, deploy("one", Manifest::default())).unwrap();
     let tickets = Vec::from_iter((0..10).map(|id| ticket(&mut cluster, 0, id)));
-    for ticket in tickets {
+    // A deploy has the most steps to take.
+    let slow = Box::new(Command::EditOnce(deploy("two", Manifest::default()), tickets[0]));
+    cluster.world.send(cluster.client, Peer::At(cluster.controller(0)), Admin::Ask { id: 0, command: slow });
+    for &ticket in &tickets[1..] {
         let key =
             AppKey { label: ticket.id.to_string().into(), hash: [ticket.id as u8; 32], made: Time::ZERO };
         let command = Box::new(Command::EditOnce(Edit::AddKey { app: "app".into(), key }, ticket));
@@ -265,7 +268,8 @@ fn edits_that_were_sent_together_to_one_controller_are_all_made_at_the_first_try
         );
     }
     cluster.world.run_for(ms(2000));
-    assert_eq!(cluster.registry.map().apps["app"].keys.len(), 10);
+    assert_eq!(cluster.registry.map().apps["app"].keys.len(), 9);
+    assert_eq!(cluster.registry.map().apps["app"].earlier.len(), 1);
 }
 
 /// Holds its first swap up for a minute, as if the controller had frozen just after drafting it.

@@ -160,8 +160,9 @@ impl Cluster {
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
         let heard =
             |status: &Status| status.roles.iter().filter(|role| role.up).count() + status.guests_roles;
-        answered.sort_by_cached_key(|(_, status)| {
-            std::cmp::Reverse((status.map.rank(), !status.is_provisional, heard(status)))
+        // Commands that run together choose the same one if they can, as edits made through different ones overtake each other.
+        answered.sort_by_cached_key(|(client, status)| {
+            std::cmp::Reverse((status.map.rank(), !status.is_provisional, heard(status), client.peer()))
         });
         let (_, newest) = answered.first().context("no controller answers; start them with `hence join`")?;
         self.remember(&newest.map);
