@@ -13,7 +13,7 @@ In five others, code that changed nothing got a 422. All ten came from four assu
 ## What replaced them
 
 - **A write that is not trusted raises a doubt.** The thing's state is noted, and compared before the next promise job and at the call's end.
-- **An object stays guarded after a trusted write,** so every writer is judged. Variables and buffers do not, as scratch space is written very often and no count survives in it.
+- **An object stays guarded after a trusted write,** so every writer is judged. So does a variable, if the list names any function of its package. A buffer does not, as scratch space is written very often and no count survives in it.
 - **Each object and variable records whose code made it,** in four bytes that were padding. A listed package is trusted only with things that it made itself. The table of owners is gone.
 - **A load is a stretch of time.** It takes in all the promise jobs that the module begins, and everything that is made in it is guarded from the start.
 - **The list can except functions and variables,** so a package's settings are fixed while its caches are not.
@@ -40,5 +40,26 @@ A choice among a few values, such as moment's language, stays allowed. `i18next.
 `popular/counters.txt` has 41 new forms of counter, each of which is now refused. `popular/uses.txt` has 42 further uses that must not be.
 Every sample now also runs from a module that the call imports, and must fare the same. As before, 204 of 211 packages need no set-up.
 
-**What is left.** The list is model-labelled, and is as sound as that reading. The names that arktype and the template compilers number are still repeated, as every plain use of those packages advances them.
+## What it costs
+
+The least of nine calls, in ms, with debug builds on four busy cores. Each cell has three runs, which alternated.
+
+| Work | Before | After |
+|---|---|---|
+| A top level that makes 200,000 objects | 105, 95, 93 | 91, 123, 132 |
+| 300,000 objects and closures in a call, with no package | 97, 73, 74 | 67, 91, 104 |
+| 100,000 parses by zod | 214, 159, 184 | 183, 186, 189 |
+| 20,000 of lodash's `get` | 83, 58, 72 | 60, 68, 66 |
+| 1,000 hashes by crypto-js, whose scratch space is an array | 67, 55, 53 | 54, 65, 53 |
+| 2,000 distances by leven, likewise | 92, 93, 76 | 98, 93, 84 |
+| A call that imports date-fns | 20, 22, 18 | 6, 5, 6 |
+
+Only the last differs by more than the runs do among themselves. It no longer searches what the module made.
+
+## What is left
+The list is model-labelled, and is as sound as that reading. The names that arktype and the template compilers number are still repeated, as every plain use of those packages advances them.
 So is the size of a cache, for an app that reaches into a package to read it.
+
+An object that a listed package makes during a call, and keeps, is not guarded. So an app could count in a property that it adds to one, such as a validator that ajv has just compiled and cached.
+To guard all that a package has kept by the time that it returns would refuse ordinary code. json5 keeps its last result in a variable, and ajv its last errors, and an app may well change either.
+Nothing in a call tells an object that will be handed out again from one that was only left behind.

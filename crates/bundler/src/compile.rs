@@ -219,17 +219,27 @@ impl<'a> VisitMut<'a> for RawTemplates<'a> {
     }
 }
 
+/// A source map counts columns in UTF-16's units, and the engine in bytes.
+fn bytes_before(line: &str, column: u32) -> u32 {
+    if line.is_ascii() {
+        return column;
+    }
+    let units = line.char_indices().flat_map(|(at, letter)| std::iter::repeat_n(at, letter.len_utf16()));
+    units.chain([line.len()]).nth(column as usize).map_or(column, |at| at as u32)
+}
+
 /// Only the places where the source line changes.
 fn mappings(printed: &CodegenReturn, lines_before: u32) -> Vec<Mapping> {
     let tokens = printed.map.iter().flat_map(|map| map.get_tokens());
-    let mut mappings: Vec<_> = tokens
-        .map(|token| Mapping {
-            line: lines_before + token.get_dst_line() + 1,
-            column: token.get_dst_col() + 1,
-            source_line: token.get_src_line() + 1,
-        })
-        .collect();
-    mappings.dedup_by_key(|mapping| (mapping.line, mapping.source_line));
+    let mut places =
+        Vec::from_iter(tokens.map(|it| (it.get_dst_line(), it.get_dst_col(), it.get_src_line())));
+    places.dedup_by_key(|&mut (line, _, source_line)| (line, source_line));
+    let lines = Vec::from_iter(printed.code.lines());
+    let mut mappings = Vec::from_iter(places.into_iter().map(|(line, column, source_line)| Mapping {
+        line: lines_before + line + 1,
+        column: bytes_before(lines.get(line as usize).unwrap_or(&""), column) + 1,
+        source_line: source_line + 1,
+    }));
     // The engine may point at the indentation before a statement.
     for line in mappings.chunk_by_mut(|a, b| a.line == b.line) {
         line[0].column = 0;

@@ -155,6 +155,37 @@ fn changes_are_found_in_deployed_code_without_a_call() {
     assert_eq!(Vec::from_iter(found.packages), ["sums"]);
 }
 
+#[test]
+fn the_check_names_a_direct_change_just_if_its_call_is_refused() {
+    let top_level = r"let user; const seen = new Set(), WORD = /\w+/g, MADE = new RegExp('a', 'y'), PLAIN = /a/, settings = {},
+        rooms = new Map([['a', [2, 1]]]), day = new Date(0), likes = counter('likes'), news = feed('news', { keep: 1 }), url = new URL('http://a/');";
+    for (more, body) in [
+        ("", "[...'ab'].forEach((c) => seen.add(c))"),
+        ("", "WORD.test('a')"),
+        ("", "MADE.exec('a')"),
+        ("", "[PLAIN.test('a'), 'a'.replace(WORD, '')]"),
+        ("", "Object.assign(settings, { debug: true })"),
+        ("", "Object.assign({}, settings)"),
+        ("", "rooms.get('a')?.push(1)"),
+        ("", "rooms.get('a').slice().sort()"),
+        ("", "day.setUTCDate(5)"),
+        ("", "url.searchParams.append('a', 1)"),
+        ("", "({ user } = { user: 'ada' })"),
+        ("", "({ a: settings.a = 1 } = {})"),
+        ("", "{ for (user of [1]); }"),
+        ("", "[likes.add(it, 'a', 1), news.append(it, 'a', 1)]"),
+        ("const next = (function () { var k = 0; return function () { return ++k } }());", "next()"),
+        ("(function () { user = 1 }).call(null);", "user"),
+    ] {
+        let index = format!(
+            "import {{ counter, feed, mutation }} from 'hence'; {top_level} {more} export const main = mutation((it) => {body})"
+        );
+        let bundle = bundle(&[("index.ts", &index)]).unwrap();
+        let is_refused = App::load(&bundle, Default::default()).call("main", "{}").contains("which is fixed");
+        assert_eq!(!hence_bundler::changes(&bundle).places.is_empty(), is_refused, "{body}");
+    }
+}
+
 /// Their sample calls must not give one value twice.
 const ID_MAKERS: [&str; 9] = [
     "uuid",

@@ -13,7 +13,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicU8, AtomicU64};
 
-use rustix::fs::{self, MemfdFlags, Mode, OFlags, SealFlags};
+use rustix::fs::{self, FallocateFlags, MemfdFlags, Mode, OFlags, SealFlags};
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 pub const PAGE: usize = 4 << 10;
@@ -33,6 +33,21 @@ pub fn create(name: &str, bytes: usize) -> io::Result<OwnedFd> {
 pub fn read_only(file: &OwnedFd) -> io::Result<OwnedFd> {
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     Ok(fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?)
+}
+
+/// Gives the kernel back the whole [`PAGE`]s within `range` of a file that [`create`] made. They then read as zeroes in every
+/// process, even where the kernel's own pages are larger.
+pub fn release(file: &OwnedFd, range: Range<usize>) {
+    let (start, end) = (range.start.next_multiple_of(PAGE), range.end / PAGE * PAGE);
+    if start < end {
+        let removed = fs::fallocate(
+            file,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            start as u64,
+            (end - start) as u64,
+        );
+        removed.expect("shared memory can be released");
+    }
 }
 
 /// The whole of a file that [`create`] made.
@@ -90,15 +105,6 @@ impl Mapping {
     pub fn bytes(&self) -> &[AtomicU8] {
         // SAFETY: as for `words`.
         unsafe { std::slice::from_raw_parts(self.start.cast(), self.bytes) }
-    }
-
-    /// Gives the kernel back the whole pages within `range`, in every process. They then read as zeroes.
-    pub fn release(&self, range: Range<usize>) {
-        self.advise(range, |start, bytes| {
-            // SAFETY: to the program this is another thread storing zeroes to atomics.
-            let removed = unsafe { mm::madvise(start, bytes, Advice::LinuxRemove) };
-            removed.expect("a writable mapping of shared memory can be released");
-        });
     }
 
     /// Makes the huge page with this number, if the kernel will. Whatever was written there stays.

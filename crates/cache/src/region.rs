@@ -124,7 +124,7 @@ impl Region {
     pub fn resize_memos(&self, bytes: usize) {
         let bytes = bytes.min(MAX_MEMO_BYTES) as u64;
         if self.rows.words()[MEMO_BYTES].swap(bytes, Relaxed) > bytes {
-            self.memos.release(0..MAX_MEMO_BYTES);
+            memory::release(&self.own_files()[2], 0..MAX_MEMO_BYTES);
         }
     }
 
@@ -243,17 +243,23 @@ impl Region {
         huge_pages::request(&self.rows, (TOPS + words.start) * 8..(TOPS + words.end) * 8);
     }
 
+    /// Those of its rows, its hints and its memos.
+    fn own_files(&self) -> &[OwnedFd; 3] {
+        self.files.as_ref().expect("only the process that made a region releases its memory")
+    }
+
     pub(crate) fn release_tops(&self, words: usize) {
-        self.rows.release(TOPS * 8..(TOPS + words) * 8);
+        memory::release(&self.own_files()[0], TOPS * 8..(TOPS + words) * 8);
     }
 
     pub(crate) fn release_slots(&self, slots: std::ops::Range<usize>) {
-        self.rows.release((INDEX + slots.start) * 8..(INDEX + slots.end) * 8);
-        self.hints.release(slots);
+        let [rows, hints, _] = self.own_files();
+        memory::release(rows, (INDEX + slots.start) * 8..(INDEX + slots.end) * 8);
+        memory::release(hints, slots);
     }
 
     pub(crate) fn release_log(&self, words: std::ops::Range<usize>) {
-        self.rows.release((LOG + words.start) * 8..(LOG + words.end) * 8);
+        memory::release(&self.own_files()[0], (LOG + words.start) * 8..(LOG + words.end) * 8);
     }
 }
 

@@ -71,7 +71,7 @@ static bool is_lazy_built_in(JSContext *ctx, JSStackFrame *frame) {
     return code_of(frame) && code_of(frame)->author.is_neutral && trust_of(ctx, frame).is_listed;
 }
 
-static enum Verdict { STANDS, DOUBTED, REFUSED } verdict_on(JSContext *ctx, JSStackFrame *writer, int kind, void *thing) {
+static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSContext *ctx, JSStackFrame *writer, int kind, void *thing) {
     struct Origin origin = ORIGIN(thing);
     uint8_t owner = 1 << origin.owner;
     struct Trust trust = writer ? trust_of(ctx, writer) : ask_trust(ctx, NULL);
@@ -85,14 +85,17 @@ static enum Verdict { STANDS, DOUBTED, REFUSED } verdict_on(JSContext *ctx, JSSt
         return DOUBTED;
     if (is_loading && trust.in_loads & owner)
         return STANDS;
-    struct Trust by_name = kind == OF_VARIABLE ? trust_with_variable(ctx, writer, thing) : (struct Trust){0};
+    bool stands = (reviewed_owners(ctx, writer) | (kind == OF_VARIABLE ? 0 : trust.with_objects)) & owner;
+    if (kind != OF_VARIABLE || (stands && !trust.bars_variables))
+        return stands ? STANDS : DOUBTED;
+    struct Trust by_name = trust_with_variable(ctx, writer, thing);
     if (by_name.is_listed)
-        return by_name.within & owner ? STANDS : by_name.within ? DOUBTED : REFUSED;
-    return (reviewed_owners(ctx, writer) | (kind == OF_VARIABLE ? 0 : trust.with_objects)) & owner ? STANDS : DOUBTED;
+        return by_name.within & owner ? STANDS_FOR_ALL : by_name.within ? DOUBTED : REFUSED;
+    return stands ? STANDS : DOUBTED;
 }
 
-/* An object stays guarded after a write that stands, as other code may write next. A variable is out of other packages' reach,
-   and a buffer that a package uses as scratch space keeps no count. */
+/* A thing stays guarded after a write that stands, as other code may write next. That is not needed for a variable that all the
+   code which can reach it may write, nor for a buffer, as a package's scratch space keeps no count. */
 static void judge(JSContext *ctx, int kind, void *thing) {
     bool is_loading = ctx->rt->extras.draft.is_loading;
     JSStackFrame *frame = ctx->rt->current_stack_frame;
@@ -100,8 +103,9 @@ static void judge(JSContext *ctx, int kind, void *thing) {
         return;
     JSStackFrame *writer = authored(frame);
     enum Verdict verdict = verdict_on(ctx, writer, kind, thing);
-    if (verdict != STANDS)
-        raise_doubt(ctx, kind, thing, writer ? code_of(writer)->filename : JS_ATOM_empty_string, verdict == REFUSED);
-    else if (!is_loading && (kind == OF_VARIABLE || kind == OF_BYTES))
+    if (verdict >= DOUBTED)
+        return raise_doubt(ctx, kind, thing, writer ? code_of(writer)->filename : JS_ATOM_empty_string, verdict == REFUSED);
+    bool is_free = kind == OF_BYTES || verdict == STANDS_FOR_ALL || (kind == OF_VARIABLE && writer && !trust_of(ctx, writer).depends_on_callers);
+    if (is_free && !is_loading)
         set_guard(kind, thing, false);
 }

@@ -54,6 +54,8 @@ pub struct Trust {
     pub is_listed: bool,
     /// Whether the list has the name of any function of its package.
     pub depends_on_callers: bool,
+    /// Whether the list has a variable that it may not write.
+    pub bars_variables: bool,
 }
 
 /// Their state is a counter or a seeded generator.

@@ -80,6 +80,7 @@ pub fn trust(file: &str, function: &str) -> Trust {
         trust.within |= owners_if(line.has("", function));
         trust.with_objects |= owners_if(line.has("+", "objects"));
         trust.in_loads |= owners_if(!makes_ids(package_of(line.path)));
+        trust.bars_variables |= line.words.iter().any(|word| word.starts_with('!'));
         trust.is_listed |= line.has("", function) || line.has("-", function);
     }
     trust.depends_on_callers = lines_of_package(file).any(Line::names_functions);

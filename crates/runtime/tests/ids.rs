@@ -230,13 +230,23 @@ fn what_a_package_made_for_others_is_not_its_own_wherever_it_is_kept() {
 
 #[test]
 fn a_reviewed_packages_settings_are_fixed_once_the_app_has_set_it_up() {
-    let package = "let places = 20, scratch; export const Big = { div: () => scratch = places };
+    let package =
+        "let places = 20, scratch; export const Big = { div: () => (places++, scratch = --places) };
         Big.config = Big.set = function (more = 0) { return places += more }";
     let files = [("node_modules/bignumber.js/a.js", package)];
     let set_up = "import { Big } from 'node_modules/bignumber.js/a.js'; Big.config(1)";
     assert_eq!(early_and_late(&files, set_up, "[Big.div(), Big.config()]"), ["[21,21]"; 2]);
-    for answer in early_and_late(&files, set_up, "Big.config(1)") {
+    for answer in early_and_late(&files, set_up, "[Big.div(), Big.config(1)]") {
         assert_refused(&answer, "config");
         assert!(answer.contains("Set bignumber.js up at the top level"), "{answer}");
     }
+}
+
+#[test]
+#[should_panic(expected = "it.n++: 0")]
+fn known_issue_an_app_can_count_in_an_object_that_a_reviewed_package_makes_on_first_use() {
+    let package = "let made; export const shared = () => made ??= { n: 0 }";
+    let top_level = "import { shared } from 'node_modules/zod/a.js'";
+    let body = "const it = shared(); return it.n++";
+    assert_refused(&answer("node_modules/zod/a.js", package, top_level, body), body);
 }
