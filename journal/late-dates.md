@@ -52,7 +52,11 @@ The one return was a session that read its own past date while a concurrent late
 
 ## What remains
 
-A key keeps two dates. If a request replaces two concurrent ones and misses a third, the lesser of those two can still count. An exact answer needs every concurrent date in the key's head, and a hot key has dozens.
+A key kept two dates, so a request that replaced two concurrent ones and missed a third could leave a replaced date in force. That is the seventh row of the table, and it failed 2 seeds of 200 in the simulation.
+From level 2 on a key keeps seven, and beyond that merges the two that lie closest (`lattice/src/dates.rs`). No key expires early for that, but with eight or more a replaced date can still count.
+
+No fixed number is exact: a request may have seen any of the dates, and the answer is the latest of the rest. Keeping all is no way out. A key that is renewed 2,500 times a second would have 7,500 after a ledger's stall of 3 s, and a store keeps
+the key's life after each of those changes. Nor can such a request be refused, as neither it nor its ledger knows of the dates that it has missed.
 `lattice/tests/lives.rs` has the expected failure.
 
 ## The simulation

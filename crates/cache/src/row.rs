@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hence_causal::{Time, rules};
-use hence_lattice::{Family, Items, Life};
+use hence_lattice::{Family, Items, Life, MAX_DATES};
 
 use crate::region::{Region, SEGMENT_WORDS};
 
@@ -24,7 +24,7 @@ const IS_UNWATCHED: u64 = 1 << 10;
 const IS_RETIRED: u64 = 1 << 11;
 /// In the payload's length: the payload begins with the key's [`Life`], after a byte for the length of that.
 const IS_DATED: u32 = 1 << 31;
-const MAX_LIFE_BYTES: usize = 64;
+const MAX_LIFE_BYTES: usize = 24 * (MAX_DATES + 1);
 const FLAG_BITS: u32 = 12;
 /// How many versions back a reader looks for its snapshot.
 const MAX_VERSIONS: usize = 32;
@@ -198,7 +198,7 @@ pub struct Head {
 pub fn pack_life(life: Life, payload: &mut Vec<u8>) -> bool {
     if !life.is_undated() {
         let buffer = &mut [0; MAX_LIFE_BYTES];
-        let packed = postcard::to_slice(&life, buffer).expect("a life is six numbers");
+        let packed = postcard::to_slice(&life, buffer).expect("a life is a few dates and two times");
         payload.splice(..0, [packed.len() as u8].iter().chain(&*packed).copied());
     }
     !life.is_undated()
@@ -313,8 +313,10 @@ impl<'a> Row<'a> {
 
     pub fn life(&self) -> Life {
         let Some(packed) = self.life_and_payload().0 else { return Life::default() };
-        let words: [_; MAX_LIFE_BYTES / 8] =
-            std::array::from_fn(|at| packed.word_at(1 + 8 * at).to_le_bytes());
+        let mut words = [[0; 8]; MAX_LIFE_BYTES / 8];
+        for (word, at) in words.iter_mut().zip((1..packed.len()).step_by(8)) {
+            *word = packed.word_at(at).to_le_bytes();
+        }
         postcard::from_bytes(words.as_flattened()).unwrap_or_default()
     }
 

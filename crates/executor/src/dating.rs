@@ -117,8 +117,8 @@ fn say_which_life(writes: &mut [Write], run: &Run, now: Time) {
     let Some(lives) = &run.lives else { return };
     let keys = dated_keys(writes);
     let datings = Vec::from_iter(writes.iter().map(|write| {
-        let (own, name) = (date_of(write).filter(|&at| at > now)?, names(write).next()?);
-        Some(match keys.get(&name).filter(|key| key.at > now) {
+        let (own, name) = (date_of(write)?, names(write).next()?);
+        Some(match keys.get(&name).filter(|key| key.at.min(own) > now) {
             Some(key) if key.is_changed && !lives.has_read(name, run, now) => Dating::Begin(key.at),
             // Only a key's last date counts, and an earlier one must not be judged otherwise.
             key => Dating::Renew(key.map_or(own, |key| key.at)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hence_cache::Name;
 use hence_causal::{Stamp, Time, View, rules};
-use hence_lattice::{Life, Op, Origin, Record, Value};
+use hence_lattice::{Dating, Life, Op, Origin, Record, Value};
 
 use crate::write_log::{Index, WriteLog};
 
@@ -61,7 +61,9 @@ impl Referenced {
     /// Whether one of them gives the key a date that had passed at the snapshot.
     pub fn backdates(&self, name: Name, snapshot: Time) -> bool {
         self.earliest_date.is_some_and(|at| at <= snapshot)
-            && self.ops(name).any(|(op, _)| matches!(*op, Op::Expire(at) if at <= snapshot))
+            && self
+                .ops(name)
+                .any(|(op, _)| matches!(*op, Op::Expire(at) | Op::Date(Dating::Renew(at)) if at <= snapshot))
     }
 
     /// The life that they leave a key with, which has this one at the snapshot.

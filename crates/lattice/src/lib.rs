@@ -11,6 +11,7 @@
 
 mod change;
 mod counter;
+mod dates;
 mod deltas;
 mod elements;
 pub mod feed;
@@ -30,6 +31,7 @@ mod versions;
 
 pub use change::Change;
 pub use counter::Count;
+pub use dates::MAX_DATES;
 pub use deltas::Deltas;
 pub use elements::{Element, Elements, Stretch};
 pub use feed::{Feed, Order};

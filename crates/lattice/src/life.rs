@@ -20,25 +20,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hence_causal::{LedgerId, Stamp, Time, View};
+use hence_causal::{Stamp, Time, View};
 use serde::{Deserialize, Serialize};
 
+use crate::dates::{Date, Dates, Rivals};
 use crate::{Op, Origin, Write};
 
 /// A record counts as made no longer than this before its stamp, whatever time it carries.
 pub const MAX_LATENESS: Duration = Duration::from_secs(30);
 
-/// In place of the ledger in a stamp that stands for several records. Only a snapshot has such a stamp in view.
-const SEVERAL: LedgerId = Stamp::MAX_LEDGERS as LedgerId - 1;
-
-/// A date, and the record that gave it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Date {
-    at: Time,
-    given_by: Stamp,
-}
-
-/// A date that had not passed when its request gave it, or the end of a life. Earlier levels had only [`Op::Expire`], whose
+/// A date as a request gives it, or the end of a life. Earlier levels had only [`Op::Expire`], whose
 /// late date brings the expired value back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename = "Dating, since level 2")]
@@ -56,8 +47,8 @@ pub enum Dating {
 pub struct Life {
     /// The latest of the dates that have not been replaced.
     date: Option<Date>,
-    /// Stands for the others, which concurrent requests gave. It counts if a request replaces only `date`.
-    rival: Option<Date>,
+    /// The others, which concurrent requests gave. They count if a request replaces only `date`.
+    rival: Rivals,
     /// The time of the request that last moved the date.
     dated: Time,
     /// When the previous life ended. Writes from before then are late.
@@ -103,9 +94,13 @@ impl Life {
     }
 
     /// The latest date that a request with this view could not replace. Even one that has seen every record may leave one,
-    /// as three concurrent dates can be told apart only by a snapshot.
+    /// as only a snapshot can replace dates that have been merged.
     pub fn date_beyond(&self, view: &View) -> Option<Time> {
-        [self.date, self.rival].into_iter().flatten().find(|it| !view.contains(it.given_by)).map(|it| it.at)
+        self.dates().filter(|it| !view.contains(it.given_by)).map(|it| it.at).max()
+    }
+
+    fn dates(&self) -> impl Iterator<Item = Date> {
+        self.rival.iter().chain(self.date)
     }
 
     /// Whether a request at this time finds the key empty.
@@ -165,57 +160,42 @@ impl Life {
         }
         let is_late = now < self.ended;
         match *op {
-            Op::Expire(at) if !is_late => self.give(at, origin),
+            Op::Expire(at) if !is_late => self.give(at, origin, Dates::fit_in_two),
             Op::Expire(at) if at > self.ended => {
                 self.ended = Time::ZERO;
-                self.give(at, origin);
+                self.give(at, origin, Dates::fit_in_two);
             }
             Op::Date(Dating::Ended(at)) => self.ended = self.ended.max(at),
-            Op::Date(Dating::Begin(at)) if crosses && is_late => {
-                // Its own stamp must stay, as that lets its writes in.
-                self.date =
-                    Date::merged(self.date, self.rival.take().filter(|it| it.given_by != origin.stamp));
-                self.give(at, origin);
-            }
-            Op::Date(Dating::Begin(at) | Dating::Renew(at))
-                if !is_late && (ended.is_some() || until.is_none_or(|until| saved.min(at) <= until)) =>
-            {
-                self.give(at, origin)
+            Op::Date(Dating::Begin(at) | Dating::Renew(at)) => {
+                let revives = ended.is_none() && until.is_some_and(|until| until < saved.min(at));
+                if crosses || !(is_late || revives) {
+                    // No life ends before the last did, or that one's late writes would begin the next.
+                    self.give(at.max(self.ended), origin, Dates::fit);
+                }
             }
             _ => {}
         }
         match op {
             _ if ended.is_some() => Effect::Restarts,
-            _ if !op.changes_contents() || (is_late && !self.is_dated_by(origin.stamp)) => Effect::None,
+            _ if !op.changes_contents() => Effect::None,
+            // A late record has a date here only if it has begun this life, or joined it.
+            _ if is_late && self.dates().all(|date| date.given_by != origin.stamp) => Effect::None,
             _ => Effect::Applies,
         }
     }
 
-    fn is_dated_by(&self, stamp: Stamp) -> bool {
-        [self.date, self.rival].into_iter().flatten().any(|date| date.given_by == stamp)
-    }
-
-    fn give(&mut self, at: Time, origin: &Origin) {
+    fn give(&mut self, at: Time, origin: &Origin, fit: fn(&mut Dates)) {
         // It had already passed when the key was given a later one.
         if at <= self.dated && self.date.is_some_and(|date| date.given_by != origin.stamp) {
             return;
         }
-        let new = Some(Date { at, given_by: origin.stamp });
-        let unseen = |date: Option<Date>| date.filter(|date| !origin.saw(date.given_by));
-        let mut dates = [unseen(self.date), unseen(self.rival), new];
-        dates.sort();
-        (self.date, self.rival) = (dates[2], Date::merged(dates[1], dates[0]));
-        if self.date == new {
+        let new = Date { at, given_by: origin.stamp };
+        let mut dates = Dates::of(self.dates().filter(|date| !origin.saw(date.given_by)), new);
+        fit(&mut dates);
+        (self.date, self.rival) = dates.split();
+        if self.date == Some(new) {
             self.dated = origin.time();
         }
-    }
-}
-
-impl Date {
-    /// One that stands for both. It counts until a request has both in its snapshot, so no key expires early for it.
-    fn merged(later: Option<Date>, earlier: Option<Date>) -> Option<Date> {
-        let (Some(later), Some(earlier)) = (later, earlier) else { return later };
-        Some(Date { given_by: Stamp::new(later.given_by.max(earlier.given_by).time(), SEVERAL), ..later })
     }
 }
 

@@ -54,7 +54,7 @@ pub enum Op {
         entry: Json,
         keep: u64,
     },
-    /// Any kind. From level 2 on, an executor saves a date that has yet to come as this, and not as [`Op::Expire`].
+    /// Any kind. From level 2 on, an executor saves a date as this, and not as [`Op::Expire`].
     Date(Dating),
 }
 

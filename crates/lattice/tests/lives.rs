@@ -1,7 +1,7 @@
 //! The rules of expiry, on a counter.
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Change, Count, Dating, Kind, Life, Op, Origin, Value};
+use hence_lattice::{Change, Count, Dating, Kind, Life, MAX_DATES, Op, Origin, Value};
 
 const ADD: Op = Op::Add(Count(1));
 
@@ -120,6 +120,13 @@ fn a_late_date_brings_nothing_back_and_lets_in_only_writes_that_owe_the_key_noth
 }
 
 #[test]
+fn an_earlier_date_after_the_end_lets_no_late_write_in() {
+    let records =
+        [([0, 1, 2], begin(100), 1), ([100, 110, 111], renew(5), 10), ([2, 50, 150], renew(900), 100)];
+    assert_eq!(count_after(&records), Value::Counter(Count(0)));
+}
+
+#[test]
 fn a_late_beginning_counts_beside_two_later_dates() {
     let new = |stamp| ([100, 110, stamp], begin(800), 10);
     let records = [([0, 1, 2], begin(100), 1), new(111), new(112), ([0, 50, 150], begin(700), 100)];
@@ -142,11 +149,39 @@ fn adds_that_were_joined_after_a_late_beginning_do_not_apply() {
     assert!(!change.applies_to(&counted(&[[0, 1, 2, 100]]).life()));
 }
 
-/// The last date has seen the first two. It is concurrent with the third, so the key should end at 150.
+/// When a key ends that has had these concurrent dates, and then the date 100 from a request that saw some of them.
+fn end_after(dates: &[u64], is_seen: impl Fn(usize) -> bool) -> u64 {
+    let (mut life, mut last) = (Life::default(), origin(0, 50, 51));
+    for (place, &at) in dates.iter().enumerate() {
+        let giver = origin(0, 1, 2 + place as u64);
+        life.take(&renew(at), &giver);
+        last.view.extend(is_seen(place).then_some(giver.stamp));
+    }
+    life.take(&renew(100), &last);
+    life.until().unwrap().0
+}
+
+const DATES: [u64; 8] = [900, 150, 800, 500, 890, 300, 700, 600];
+
+#[test]
+fn the_latest_date_that_a_request_has_not_seen_counts_and_never_an_earlier_one() {
+    for (count, seen) in (1..=DATES.len()).flat_map(|count| (0..1 << count).map(move |seen| (count, seen))) {
+        let is_seen = |place: usize| seen >> place & 1 == 1;
+        let right = (0..count).filter(|&place| !is_seen(place)).map(|place| DATES[place]).fold(100, u64::max);
+        let end = end_after(&DATES[..count], is_seen);
+        assert!(end == right || (end > right && count > MAX_DATES), "{count}, {seen:b}: {end}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "a replaced date counts")]
-fn known_issue_a_replaced_date_counts_if_a_third_raced_both_it_and_its_replacement() {
-    let dates = [([0, 1, 2], 900), ([0, 1, 3], 800), ([0, 1, 4], 150), ([3, 5, 6], 100)];
-    let count = count_after(&dates.map(|(origin, at)| (origin, begin(at), 1)));
-    assert_eq!(count, Value::Counter(Count(0)), "a replaced date counts");
+fn known_issue_a_replaced_date_counts_if_its_replacement_missed_one_of_eight_concurrent_ones() {
+    assert_eq!(end_after(&DATES, |place| place != 1), 150, "a replaced date counts");
+}
+
+#[test]
+fn a_life_of_level_1_is_stored_as_it_was() {
+    let (date, rival) = ((Time(900), origin(0, 1, 2).stamp), (Time(800), origin(0, 1, 3).stamp));
+    let bytes = postcard::to_stdvec(&(Some(date), Some(rival), Time(1), Time::ZERO)).unwrap();
+    assert_eq!(postcard::to_stdvec(&counted(&[[0, 1, 2, 900], [0, 1, 3, 800]]).life()).unwrap(), bytes);
 }

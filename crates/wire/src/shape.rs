@@ -21,6 +21,8 @@ use crate::level::Level;
 
 /// A crate below this one cannot use [`Since`](crate::level::Since). It ends an enum's name with this and the level that added it.
 const SINCE: &str = ", since level ";
+/// The same for an enum that took an option's place. Its first two variants are encoded as that was.
+const ONCE_AN_OPTION: &str = ", an option before level ";
 
 /// Stands for a part that the walk could not reach.
 const UNREACHABLE: &str = "<unreachable>";
@@ -230,10 +232,17 @@ impl Deserializer<'static> for Probe<'_> {
         variants: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        let since = name.split_once(SINCE).and_then(|(_, level)| level.parse().ok()).map(Level);
-        let (child, probe) = match since > Some(Level::in_force()) {
-            true => self.enter(Label::Absent, 0, None)?,
-            false => self.enter(Label::Enum(variants), variants.len(), Some(type_name::<V::Value>()))?,
+        let is_later = |mark| {
+            name.split_once(mark).and_then(|(_, level)| level.parse().ok()).map(Level)
+                > Some(Level::in_force())
+        };
+        let (child, probe) = if is_later(SINCE) {
+            self.enter(Label::Absent, 0, None)?
+        } else if is_later(ONCE_AN_OPTION) {
+            let (child, probe) = self.enter(Label::Plain("option"), 1, None)?;
+            (child.and(Some(1)), probe)
+        } else {
+            self.enter(Label::Enum(variants), variants.len(), Some(type_name::<V::Value>()))?
         };
         visitor.visit_enum(Field { name: variants[child.unwrap_or(0)], probe })
     }

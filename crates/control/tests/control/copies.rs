@@ -74,6 +74,8 @@ fn no_restore_changes_the_guard_that_a_mutation_begins_under() {
                 if is_other && guard.is_none() && other != query {
                     // It may gain one, if its requests go on beginning under none.
                     machines.edit(0, deploy(&format!("{other:?}"), other)).unwrap();
+                    // Its ledgers have then heard of the guard.
+                    machines.world.run_for(ms(3000));
                     latest = machines.registry.map();
                     assert!(latest.apps.values().all(|app| app.retired.once_unguarded.len() == 1));
                 } else {

@@ -11,10 +11,18 @@ const byTag = index("byTag", posts, (post) => tagsOf(post).map((tag) => ({ in: t
 const likers = index("likers", liked, (at, _user, post) => [{ in: post, by: [at] }]);
 
 /** A method's name, and its arguments after `ctx`. */
-type Step = [family: "posts" | "liked", method: string, ...rest: unknown[]];
+type Step = [family: "posts" | "liked", method: string, id: string, ...rest: unknown[]];
 
-const apply = (ctx: MutationContext, steps: Step[]) =>
-  steps.forEach(([family, method, ...rest]) => ({ posts, liked }[family] as any)[method](ctx, ...rest));
+function apply(ctx: MutationContext, steps: Step[]) {
+  const emptied = new Set<string>();
+  for (const [name, method, id, ...rest] of steps) {
+    const family: any = { posts, liked }[name];
+    // Only a clear may follow a date that has passed.
+    if (emptied.delete(`${name}/${id}`)) family.clear(ctx, id);
+    family[method](ctx, id, ...rest);
+    if (method === "clear" && rest[0] && (rest[0] as { at: number }).at <= ctx.now()) emptied.add(`${name}/${id}`);
+  }
+}
 
 const IDS = Array.from({ length: 12 }, (_, at) => `r${String(at).padStart(2, "0")}`);
 const LISTS = ["a", "b", "c"];

@@ -4,6 +4,7 @@
 //! told of its time. It knows nothing of how dates are kept.
 
 use hence_causal::Time;
+use hence_lattice::MAX_DATES;
 
 use super::Verdict;
 use super::model::{Edit, Model, Sight};
@@ -17,6 +18,8 @@ struct Timeline<'m> {
     edits: Vec<&'m Edit<'m>>,
     /// By the places of the edits.
     fates: Vec<Fate>,
+    /// Whether it has ever had more concurrent dates than a key keeps apart.
+    is_crowded: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -55,8 +58,12 @@ pub fn check(model: &Model) -> Verdict {
 
 impl<'m> Timeline<'m> {
     fn of(model: &'m Model<'m>, edits: Vec<&'m Edit<'m>>) -> Timeline<'m> {
-        let mut timeline =
-            Timeline { model, fates: vec![Fate::default(); edits.len()], edits: edits.clone() };
+        let mut timeline = Timeline {
+            model,
+            fates: vec![Fate::default(); edits.len()],
+            edits: edits.clone(),
+            is_crowded: false,
+        };
         let (mut survivors, mut next) = (Survivors::default(), 0);
         for record in edits.chunk_by(|a, b| a.record == b.record) {
             survivors.take(model, record);
@@ -75,6 +82,7 @@ impl<'m> Timeline<'m> {
                 fate.expired = fate.expired.or(passed.map(|until| (until.max(from), until)));
             }
         }
+        timeline.is_crowded = (0..edits.len()).any(|place| timeline.missed(place).count() >= MAX_DATES);
         timeline
     }
 
@@ -140,8 +148,9 @@ impl<'m> Timeline<'m> {
                 let is_own = self.record(it) == self.record(date);
                 let replaces =
                     self.is_clear(it) || self.date(it).is_some_and(|new| is_own || new > self.now(it));
-                // Known issue: one that races a third date may leave a date that it has seen.
-                let is_in_time = || self.saved(it) <= at && self.missed(it).next().is_none();
+                // Known issue: among very many concurrent dates, one that misses any may leave another that it has seen.
+                let is_in_time =
+                    || self.saved(it) <= at && !(self.is_crowded && self.missed(it).next().is_some());
                 replaces && (is_own || is_in_time())
             })
         };
@@ -201,7 +210,11 @@ impl<'m> Timeline<'m> {
         let is_unseen = self.missed(place).any(|it| self.date(it) == Some(date));
         let has_raced_a_clear = || self.missed(place).chain(self.siblings(place)).any(|it| self.is_clear(it));
         let runs = self.model.history.runs.keys().filter(|run| run.request == self.edits[place].run.request);
+        // Another late request may have moved the end to before this one began.
+        let ends_it_sooner =
+            |it| self.now(it) < date && self.date(it).is_some_and(|at| at <= self.now(place));
         !(self.now(place) < date && end < self.saved(place))
+            || self.missed(place).any(ends_it_sooner)
             || ((is_unseen || runs.count() > 2) && has_raced_a_clear())
     }
 
