@@ -31,6 +31,7 @@ Begin with the first two.
 | [indexes](indexes.md) | Entries that are a superset, pages that are exact, and knowing when an index is whole |
 | [react-hooks](react-hooks.md) | Knowing which results hold an optimistic write, and paging with no gaps |
 | [checking-four-features](checking-four-features.md) | How `hence-check` judges retired keys, ordered ids, gained guards and streams, and that it notices when each is broken |
+| [index-upkeep](index-upkeep.md) | Sweeps that are shared and divide themselves, and calls that wait for a build |
 | [stream-of-changes](stream-of-changes.md) | A stream as an index that its reader empties, and why items need versions |
 | [retired-keys](retired-keys.md) | A delete that no write undoes, as a life that never begins again |
 | [gaining-a-guard](gaining-a-guard.md) | Adding a guard to a mutation that clients already call |

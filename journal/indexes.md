@@ -88,10 +88,4 @@ One run of `hence-check run --short` made 3,521 comparisons, and none differed. 
 
 ## What is left
 
-- Speed. A page makes a string of each member and runs its loop in JavaScript. Each put that replaces a record is a job. Stores count the members of busy lists.
-- Spreading one list over several ranges.
-- The command line drives a build and holds its ids in memory. If it is interrupted, pages throw until someone runs it again, and it starts from the beginning.
-- An import could close only the indexes of the families that it names.
-- The simulation has no indexes, as it has no command line to build them.
-- Waiting sweeps are exported with the other jobs, so such an export goes only into a stopped app.
-- No independent check has tried indexes, or read the addition to `hence-check`.
+[The upkeep of indexes](index-upkeep.md) has what was changed later, and what is left now.

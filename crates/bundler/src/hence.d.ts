@@ -390,7 +390,7 @@ declare module "hence" {
   }
 
   export interface Index<Item> {
-    /** Just what a scan of this request's view would give. `next` is `null` at the end. It throws while the index is being built. */
+    /** Just what a scan of this request's view would give. `next` is `null` at the end. While the index is being built it throws, and the call is then tried again unless you catch that. */
     page(ctx: ReadContext, list: string, options?: IndexPage): Promise<{ items: Item[]; next: string | null }>;
   }
 

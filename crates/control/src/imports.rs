@@ -69,7 +69,7 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                     "an import has up to {MAX_PARTS} parts, and a name of {MAX_NAME_BYTES} bytes"
                 ));
             }
-            crate::indexes::check_import(known)?;
+            let families = crate::indexes::families_for_import(known, map.level)?;
             if map.deletions.untracked_imports.is_none() {
                 begin_tracking(map.import.as_mut(), &mut map.deletions);
             }
@@ -77,7 +77,7 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                 id,
                 app: app.clone(),
                 name: name.clone(),
-                families: hence_jobs::imports::families_of(known),
+                families,
                 ends: vec![None; *parts as usize],
                 phase: Phase::Staging,
                 earlier: map.import.as_ref().map(Import::history).unwrap_or_default(),

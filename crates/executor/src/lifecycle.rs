@@ -170,7 +170,10 @@ impl Executor {
             writes.retain(|write| !write.ids.is_empty());
         }
         let outcome = self.work.limit_jobs(id, outcome, &mut writes);
-        let outcome = self.work.refuse_writes_after_past_dates(id, outcome, &mut writes);
+        let mut outcome = self.work.refuse_writes_after_past_dates(id, outcome, &mut writes);
+        if let Some(parts) = Failure::of(&outcome).and_then(|_| self.work.divide_sweep(id)) {
+            (outcome, writes) = (Outcome::Returned("null".into()), parts);
+        }
         self.conclude_job(id, outcome, writes, io);
     }
 
@@ -196,6 +199,13 @@ impl Executor {
         }
         self.admission.crowding.finished(job, || io.now());
         let outcome = job.outcome_of_run(outcome);
+        if let Some(refusal) = job.lack_of_index(&outcome) {
+            job.run.terms.lack_of_index = Some(refusal);
+            return match job.root.kind {
+                RootKind::Request { key: Some(_), .. } => self.commit(id, outcome, writes, io),
+                _ => self.refuse(id, refusal, io),
+            };
+        }
         if let (true, Some(Failure::Error { message, data })) = (job.is_request(), Failure::of(&outcome)) {
             let is_hidden = job.scope.knows_secret && data.is_some();
             let line = if is_hidden { &hence_runtime::without_data(message) } else { message };
@@ -273,7 +283,7 @@ impl Executor {
     fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         job.run.terms.fence = Fence::of(&writes, &job.run, job.scope.now, job.restarts.is_punctual());
-        job.fence_of_build().into_iter().for_each(|time| job.run.terms.fence.lower(time));
+        job.run.terms.fence_of_sweeps.into_iter().for_each(|time| job.run.terms.fence.lower(time));
         match attempts::of_run(job, outcome, writes, &self.runner.programs, io.now()) {
             Some(attempt) => self.begin_attempt(id, attempt, io),
             None => self.refuse(id, Refusal::Unavailable, io),

@@ -1,6 +1,6 @@
 //! What one run of a job has gathered. A [restart](crate::restarts) drops all of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -75,6 +75,10 @@ pub struct Terms {
     pub next_lead: Duration,
     /// Which of its writes are only its step's own.
     pub upkeep: Range<usize>,
+    /// Present if it has scheduled a [shared sweep](hence_jobs::sweeps).
+    pub fence_of_sweeps: Option<Time>,
+    /// Present if it has failed for want of an index. That is its answer, unless its key has a receipt.
+    pub lack_of_index: Option<Refusal>,
     /// Why its move to another guard was not saved. That stands unless its key has a receipt there.
     pub refusal_of_move: Option<Refusal>,
 }
@@ -122,6 +126,8 @@ pub fn inserts(value: &Value, selector: &Selector) -> Option<Adds> {
 pub struct Spared {
     /// The first put under one of these replaces nothing, and no other request can race with it.
     pub new_ids: BTreeSet<Text>,
-    /// Only a record that has gone leaves its stream something to do, and whatever ends a record has a sweep.
-    pub only_streamed: BTreeSet<Family>,
+    /// The indexed families that it has put to whose keys cannot be retired. A retired key drops a put, but not its entries.
+    ///
+    /// Each is true if it has only streams. Only a record that has gone leaves those something to do, and whatever ends one has a sweep.
+    pub never_retired: BTreeMap<Family, bool>,
 }

@@ -1,4 +1,4 @@
-//! Schedules the sweeps that remove dead entries from [indexes](hence_wire::index).
+//! Schedules the sweeps that remove dead entries from [indexes](hence_wire::index). [`hence_jobs::sweeps`] says when they run.
 //!
 //! Invariant: **a record that writes to an indexed key has a job that sweeps the key.** The job's snapshot has all that was
 //! stamped earlier, so the last of some concurrent writers removes what the others have left. Only [puts that leave nothing
@@ -7,20 +7,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hence_causal::Time;
-use hence_lattice::{Life, MAX_LATENESS, Op, Text, Write};
-use hence_wire::index::{BUILD, SWEEP};
-use hence_wire::message::dispatch::Task;
+use hence_jobs::sweeps::{KEYS_A_SWEEP, Key, Planner, Sweep};
+use hence_lattice::{Family, Life, MAX_LATENESS, Op, Text, Write};
+use hence_wire::failure::Failure;
+use hence_wire::index::SWEEP;
+use hence_wire::level::{self, Level, Since};
+use hence_wire::message::invoke::{Outcome, Refusal};
 
 use crate::call::{CallId, JobId};
 use crate::job::Job;
 use crate::run::Spared;
 use crate::work::Work;
 
-/// Two names each, so that a job's arguments stay small.
-const KEYS_A_SWEEP: usize = 25;
-
 /// A request that makes more ids sweeps the others.
 const MAX_NEW_IDS: usize = 10_000;
+/// A request that dates more keys has sweeps schedule their jobs, so that its record stays small.
+const MAX_DATED_KEYS: usize = 1000;
+
+fn has_level_2() -> bool {
+    level::reached() >= Some(Level(2))
+}
 
 impl Spared {
     pub fn note_new_id(&mut self, id: &str) {
@@ -28,20 +34,38 @@ impl Spared {
             self.new_ids.insert(id.into());
         }
     }
+
+    /// Takes a run's writes in order. `new` has the new records that it has put so far.
+    fn spares<'a>(&self, write: &'a Write, new: &mut BTreeSet<(Family, &'a Text, Option<&'a Text>)>) -> bool {
+        let Write { family, op: op @ (Op::Assign(Some(_)) | Op::AssignField(_, Some(_))), ids } = write
+        else {
+            return false;
+        };
+        let (id, is_only_streamed) = (&ids[0], self.never_retired.get(family));
+        let is_new_field = || op.element().is_some_and(|field| self.new_ids.contains(field));
+        let is_new = self.new_ids.contains(id) || is_only_streamed.is_some() && is_new_field();
+        is_only_streamed == Some(&true) || is_new && new.insert((*family, id, op.element()))
+    }
 }
 
 impl Job {
-    /// A sweep that finds an index unbuilt runs again once this has passed, and so finds what a racing build has added.
-    pub(crate) fn fence_of_build(&self) -> Option<Time> {
-        (self.run.tends_index && self.root.function == BUILD)
-            .then(|| self.scope.view.snapshot() + MAX_LATENESS)
-    }
-
     /// The time by which its reads tell whether a key has expired. A request that began in time may yet renew a key whose
     /// date has just passed, so an index keeps that key's entries, and its builds and sweeps still see the value.
     #[inline]
     pub(crate) fn reading_time(&self) -> Time {
         if self.run.tends_index { self.scope.view.snapshot() - MAX_LATENESS } else { self.scope.now }
+    }
+
+    /// The refusal of a request that has failed after a page threw for an index that is not built. That is no fault of its own.
+    pub(crate) fn lack_of_index(&self, outcome: &Outcome) -> Option<Refusal> {
+        let has_failed = || matches!(Failure::of(outcome), Some(Failure::Error { .. }));
+        // A gateway of level 1 does much the same for this one.
+        let refusal = if has_level_2() { Refusal::IndexNotBuilt(Since(())) } else { Refusal::OtherCode };
+        (self.run.reads.has_unbuilt_index.0 && self.is_request() && has_failed()).then_some(refusal)
+    }
+
+    fn is_sweep(&self) -> bool {
+        self.run.tends_index && self.step.is_some() && self.root.function == SWEEP
     }
 }
 
@@ -51,45 +75,71 @@ impl Work {
         Some(self.jobs.get_mut(&call.job)?.run.spared_sweeps.get_or_insert_default())
     }
 
-    /// Adds those for a request's writes. Like a delete, they are saved even if storage is full.
+    pub(crate) fn sweep_planner(&self, id: JobId) -> Option<Planner> {
+        let job = self.jobs.get(&id)?;
+        let now = job.scope.now.max(self.cache.frontier()).as_millis();
+        Some(Planner { writer: self.job_writer(id).into_owned(), now, may_follow: has_level_2() })
+    }
+
+    /// If this is a sweep that has failed and can be divided, gives the writes that schedule its parts. No limit on a call can then keep
+    /// a key from being swept, nor can any other key or index.
+    pub(crate) fn divide_sweep(&mut self, id: JobId) -> Option<Vec<Write>> {
+        let job = self.jobs.get(&id).filter(|job| job.is_sweep())?;
+        let sweep: Sweep = serde_json::from_str(&job.root.arguments).ok()?;
+        let indexes = job.run.manifest.as_ref()?.indexes.iter().filter(|(_, it)| it.family == sweep.family);
+        let parts = sweep.divide(&Vec::from_iter(indexes.map(|(name, _)| name)))?;
+        let planner = self.sweep_planner(id)?;
+        Some(parts.iter().map(|part| planner.own(self.new_job_id(), part)).collect())
+    }
+
+    /// Adds those for a request's writes. Like a delete, they are saved even if storage is full, and so is all that a sweep writes.
     pub(crate) fn add_sweeps(&mut self, id: JobId, writes: &mut Vec<Write>) {
-        let manifest = self.jobs.get(&id).and_then(|job| job.run.manifest.as_ref());
+        let manifest = self.jobs.get(&id).and_then(|job| job.run.manifest.clone());
         let Some(manifest) = manifest.filter(|it| !it.indexes.is_empty()) else { return };
-        let writer = self.job_writer(id).into_owned();
-        let indexed = manifest.indexed_families(writer.app());
-        let mut due = BTreeMap::<_, BTreeSet<(Text, Option<Text>)>>::new();
+        let Some(planner) = self.sweep_planner(id) else { return };
+        let indexed = manifest.indexed_families(planner.writer.app());
+        let is_dated =
+            |write: &&Write| matches!(write.op, Op::Expire(_)) && indexed.contains_key(&write.family);
+        let has_many_dates =
+            writes.iter().filter(is_dated).map(|it| it.ids.len()).sum::<usize>() > MAX_DATED_KEYS;
+        let mut due = BTreeMap::<_, BTreeSet<Key>>::new();
         let (spared, mut new) = (self.jobs[&id].run.spared_sweeps.as_deref(), BTreeSet::new());
-        for Write { family, op, ids } in writes.iter() {
+        for write @ Write { family, op, ids } in writes.iter() {
             let Some(name) = indexed.get(family) else { continue };
-            if let (Some(spared), Op::Assign(Some(_)) | Op::AssignField(_, Some(_)), [id]) =
-                (spared, op, &ids[..])
-            {
-                let is_new =
-                    [Some(id), op.element()].into_iter().flatten().any(|it| spared.new_ids.contains(it));
-                if spared.only_streamed.contains(family) || is_new && new.insert((family, id, op.element())) {
-                    continue;
-                }
+            if spared.is_some_and(|spared| spared.spares(write, &mut new)) {
+                continue;
             }
-            // Until then a late request may renew the key.
-            let at = match *op {
-                Op::Expire(at) if at != Life::RETIRED => Some((at + MAX_LATENESS).as_millis()),
+            let date = match *op {
+                Op::Expire(Life::RETIRED) => None,
+                // The sweeps that follow these read their dates, so any may share a job.
+                Op::Expire(_) if has_many_dates && planner.may_follow => Some(Time::ZERO),
+                Op::Expire(at) => Some(at),
                 _ => None,
             };
-            due.entry((name, at))
-                .or_default()
-                .extend(ids.iter().map(|id| (id.clone(), op.element().cloned())));
+            let key = |id: &Text| Key(id.clone(), op.element().cloned(), None, None);
+            due.entry((name, date)).or_default().extend(ids.iter().map(key));
         }
-        let (own, now) = (writes.len(), self.jobs[&id].scope.now.as_millis());
-        for ((family, at), keys) in due {
+
+        let own = writes.len();
+        for ((family, date), keys) in due {
+            if let Some(date) = date.filter(|_| !has_many_dates && planner.may_follow) {
+                let sweep = |Key(id, ..)| planner.of_date(self.new_job_id(), family.clone(), id, date, 0);
+                writes.extend(keys.into_iter().map(sweep));
+                continue;
+            }
             for keys in Vec::from_iter(keys).chunks(KEYS_A_SWEEP) {
-                let arguments = serde_json::json!({ "family": family, "keys": keys }).to_string();
-                let task = Task { function: SWEEP.into(), arguments: arguments.as_str().into(), user: None };
-                writes.push(writer.schedule(self.new_job_id(), task, None, at, now));
+                let (family, keys) = (family.clone(), keys.to_vec());
+                let sweep = match date {
+                    Some(date) => planner.of_dates(family, keys, date),
+                    None => Sweep { family, keys, ..Sweep::default() },
+                };
+                writes.push(planner.own(self.new_job_id(), &sweep));
             }
         }
-        if let Some(job) = self.jobs.get_mut(&id) {
-            let upkeep = &mut job.run.terms.upkeep;
-            *upkeep = if upkeep.end == own { upkeep.start } else { own }..writes.len();
-        }
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        let (is_sweep, terms) = (job.is_sweep(), &mut job.run.terms);
+        let first = if terms.upkeep.end == own { terms.upkeep.start } else { own };
+        terms.upkeep = if is_sweep { 0 } else { first }..writes.len();
+        terms.fence_of_sweeps = planner.fence(writes);
     }
 }

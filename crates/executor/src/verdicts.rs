@@ -149,7 +149,7 @@ fn under_earlier_fingerprint(attempt: &Attempt, job: &Job, namespace: &str) -> N
 
 /// The refusal of a request that could only ask for its receipt, and has none.
 fn why_it_only_asked(claim: Claim, job: &Job, namespace: &str) -> Refusal {
-    match job.run.terms.refusal_of_move {
+    match job.run.terms.refusal_of_move.or(job.run.terms.lack_of_index) {
         Some(refusal) => refusal,
         // The receipt has just expired.
         None if claim::earlier_fingerprints(namespace, claim, job).contains(&claim.fingerprint) => {

@@ -40,7 +40,10 @@ impl Outcomes {
 
     /// The answer to a job, if a copy of it has had one.
     pub fn find(&self, job: &Job, now: Moment) -> Option<Answer> {
-        let map = job.map.as_ref().filter(|_| job.sender.is_some() && !self.0.is_empty())?;
+        let map = job
+            .map
+            .as_ref()
+            .filter(|_| !self.0.is_empty() && job.sender.is_some() && job.request.key.is_some())?;
         let kept = self.0.get(&copies::fingerprint(job))?;
         (kept.map_version == map.version && now < kept.until).then(|| copies::answer_for(job, &kept.answer))
     }

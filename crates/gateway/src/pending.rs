@@ -58,7 +58,7 @@ pub struct Job {
     pub deadline: Moment,
     /// Its answer is held until this is confirmed.
     pub check: CheckId,
-    /// For a mutation, the map by which it was let in.
+    /// The map by which it was let in.
     pub map: Option<Arc<Map>>,
 }
 
@@ -103,7 +103,7 @@ impl Job {
             Some(_) => was.timer == is.timer,
             None => was.access == is.access || is_open_to(is.access, caller),
         };
-        if old.manifest.namespace != new.manifest.namespace || !may_run || !is.mutation {
+        if old.manifest.namespace != new.manifest.namespace || !may_run || was.mutation != is.mutation {
             return None;
         }
         *secrets = id_of(map, new);

@@ -54,6 +54,7 @@ pub enum Problem {
     /// With the CPU time that the call took.
     TooManyMisses(std::time::Duration),
     BrokenCode,
+    IndexNotBuilt,
     TimedOut,
     StorageFull,
 }
@@ -172,6 +173,7 @@ impl Problem {
             Unavailable => (503, "unavailable", "no executor could finish the call: see `hence status`"),
             TooManyMisses(_) => (503, "too_many_misses", "the call ran out of CPU time or memory on reads that were not cached: try again, or read less in one call"),
             BrokenCode => (503, "broken_code", "the app's code does not load: see `hence logs APP`, mend it, and deploy it again"),
+            IndexNotBuilt => (503, "index_not_built", "the call reads an index that is not built yet: try again, or see `hence indexes APP`"),
             TimedOut => (504, "timed_out", "the call ran out of time, and may or may not have been applied"),
             StorageFull => (507, "storage_full", "the cluster's disks are too full for this write: delete data, or add storage"),
         }

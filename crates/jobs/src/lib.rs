@@ -29,6 +29,7 @@ pub mod old_expiries;
 pub mod outgoing;
 pub mod queue;
 pub mod steps;
+pub mod sweeps;
 pub mod timer;
 
 use hence_lattice::{Family, Kind, Text};

@@ -7,6 +7,9 @@ use hence_wire::message::dispatch::{Progress, Task};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+/// Level 1 stored sweeps for up to 31 s after the last date.
+const LAST_FIELD: u64 = crate::MAX_DATE + 31_000;
+
 /// One id of a hidden map. Ids are placed by their hashes, so an app's jobs are spread over all stores.
 ///
 /// Jobs that wait for a date are in the odd buckets. All in the even ones are due, whatever the clocks say.
@@ -73,7 +76,7 @@ impl Field {
     pub fn parse(text: &str) -> Option<Field> {
         let (at, rest) = text.split_once('/')?;
         let (job, step) = rest.split_once('/')?;
-        let at = at.parse().ok().filter(|&at| at <= crate::MAX_DATE)?;
+        let at = at.parse().ok().filter(|&at| at <= LAST_FIELD)?;
         Some(Field { at, job: job.parse().ok()?, step: step.parse().ok()? })
     }
 

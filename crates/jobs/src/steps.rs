@@ -144,7 +144,11 @@ impl Writer {
 
     /// How many jobs a function's writes make.
     pub fn count_scheduled(&self, writes: &[Write]) -> usize {
-        writes.iter().filter(|write| write.family == self.jobs).count()
+        writes.iter().filter(|write| self.is_of_jobs(write)).count()
+    }
+
+    pub(crate) fn is_of_jobs(&self, write: &Write) -> bool {
+        write.family == self.jobs
     }
 
     fn enqueue(&self, field: Field, is_timed: bool, task: Task, progress: Progress) -> Write {

@@ -20,6 +20,11 @@ impl App {
         self.manifest.get().and_then(|it| it.functions.get(function)).is_some_and(|it| it.mutation)
     }
 
+    pub fn reads_stream(&self, function: &str) -> bool {
+        function == hence_wire::index::READ_CHANGES
+            && self.manifest.get().is_some_and(|it| !it.indexes.is_empty())
+    }
+
     /// Whether its code has this name anywhere, other than as a part of a longer one.
     pub fn has_word(&self, word: &str) -> bool {
         let is_letter = |it: char| it.is_ascii_alphanumeric() || it == '_';

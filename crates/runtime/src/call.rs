@@ -210,6 +210,11 @@ pub fn enter(engine: &Engine, body: Ref, arguments: Ref) -> Attempt<Js> {
 
 fn encode_result(engine: &Engine, value: Ref) -> Attempt<Json> {
     let vm = &engine.vm;
+    if engine.running.role().gives_json
+        && let Some(json) = vm.text(value)?
+    {
+        return Ok((*json).into());
+    }
     let max_bytes = engine.app.limits.result_bytes;
     let json = match engine.running.role().is_for_client {
         true => engine.codec.encode_for_client(vm, value, max_bytes),

@@ -101,8 +101,16 @@ pub trait Host {
     /// Learns of an id that the call has made, in an app with indexes. No record can have it yet.
     fn note_new_id(&mut self, _call: CallId, _id: &str) {}
 
-    /// Learns that a family has streams of changes, and no other index.
-    fn note_only_streamed(&mut self, _call: CallId, _family: Family) {}
+    /// Learns that an indexed family's keys cannot be retired, and whether it has only streams of changes.
+    fn note_never_retired(&mut self, _call: CallId, _family: Family, _is_only_streamed: bool) {}
+
+    /// Learns that a page is about to throw, as its index is not built.
+    fn note_unbuilt_index(&mut self, _call: CallId) {}
+
+    /// For the jobs that a build or a sweep schedules.
+    fn planner(&self, _call: CallId) -> Option<hence_jobs::sweeps::Planner> {
+        None
+    }
 
     /// What the request's client had seen, for a write to a family of this kind that covers only that.
     fn seen(&self, _call: CallId, _kind: Kind) -> View {

@@ -34,6 +34,8 @@ pub struct Role {
     pub is_mutation: bool,
     /// Whether its result answers a request, and goes to no other function.
     pub is_for_client: bool,
+    /// Whether it returns its result's JSON, as a string. Only a stream's read does, as a record may be larger and deeper than a result.
+    pub gives_json: bool,
 }
 
 impl Running {

@@ -7,10 +7,10 @@
 //!
 //! - A put adds all its value's entries to add-wins sets, in its own record, even those that are there already.
 //! - Only a **sweep** removes an entry, once it has seen a value that does not give it. That cancels just the adds that
-//!   it saw, whose puts have lost for good. Each request that writes to an indexed family schedules a sweep,
-//!   unless it can leave no dead entry.
+//!   it saw, whose puts have lost for good. Each record that adds entries or writes to an indexed family schedules
+//!   a sweep, unless it can leave no dead entry.
 //! - A key that has expired can be renewed until it has [lapsed](hence_lattice::Life::has_lapsed), so until then builds and sweeps
-//!   take it for live. Each date has a sweep at that time.
+//!   take it for live. A key that lapses has a sweep at that time.
 //! - A ledger takes no such write from code with other indexes than its map has. A **build** waits for every ledger to
 //!   have the map, adds the entries of all that was written until then, and makes the mark even.
 //! - Whatever will write records without their entries, as an import or other code does, first **closes** the index,
@@ -19,7 +19,8 @@
 //!
 //! A **stream of changes** is kept as an index whose lists are its shards, and whose entries are the ids that a reader has yet to get.
 //! A put or a build adds an entry, and so does a sweep that finds the record gone. Only a reader removes one, and just the adds that
-//! its read had seen. So each change leaves an entry until a read has seen it (rule 1061).
+//! its read had seen. So each change leaves an entry until a read has seen it (rule 1061). A sweep goes by the record's line, so a read
+//! passes over a record that has none.
 
 use std::collections::BTreeMap;
 

@@ -15,7 +15,7 @@ use crate::cluster::{APP, Cluster, folder_with_app, kill};
 use crate::{Options, show};
 
 const TABLE: &str = "hence_scenario_posts";
-/// As in `docs/guide/changes.md`.
+/// As in `docs/guide/changes.md`, for text that PostgreSQL can store.
 const STORE: &str = r"create temp table batch (line jsonb);
     copy batch from stdin (format csv, quote e'\x01', delimiter e'\x02');
     insert into posts select line->>'id', line->'value', (line->'version')::bigint from batch

@@ -291,6 +291,8 @@ impl History {
             Message::Oversee(Oversee::Described { ledger, description }) => {
                 self.described.note(*ledger, from, description.whole);
             }
+            // The seeds that focus on indexes send no programs.
+            Message::Invoke(_) if self.requests.is_empty() => {}
             Message::Invoke(Invoke::Request(request)) if request.step.is_none() && request.live.is_none() => {
                 self.jobs.iter_mut().for_each(|jobs| jobs.date = request.date);
                 let number = request.arguments.split([':', ',']).nth(1).and_then(|first| first.parse().ok());

@@ -88,6 +88,8 @@ pub enum Focus {
     Growth,
     /// Requests to the outside and keys that expire, beside jobs and under the same faults.
     Sends,
+    /// Indexes and a stream, in an app of their own, while processes die and links fail.
+    Indexes,
 }
 
 impl Focus {
@@ -129,7 +131,10 @@ pub fn run(seed: u64, trace: bool) -> Result<Summary, Failure> {
 
 /// Like [`run`], for a seed of any series.
 pub fn run_focused(focus: Focus, seed: u64, trace: bool) -> Result<Summary, Failure> {
-    let simulate = move || simulation::Simulation::new(focus, seed, trace).run();
+    let simulate = move || match simulation::Simulation::new(focus, seed, trace) {
+        simulation if focus == Focus::Indexes => simulation.run_with_indexes(),
+        simulation => simulation.run(),
+    };
     let thread =
         std::thread::Builder::new().name(format!("seed {seed}")).stack_size(STACK_BYTES).spawn(simulate);
     thread.expect("a thread starts").join().unwrap_or_else(|panic| {

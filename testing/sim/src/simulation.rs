@@ -6,6 +6,7 @@ mod commands;
 mod deletions;
 mod full_disks;
 mod imports;
+mod indexes;
 mod jobs;
 mod lost_ledgers;
 mod repairs;
@@ -97,6 +98,7 @@ impl Simulation {
             | Focus::Dates
             | Focus::OrderedFeeds
             | Focus::Growth
+            | Focus::Indexes
             | Focus::Sends => {}
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use hence_lattice::Text;
 use hence_wire::map::{CodeId, Manifest};
 use hence_wire::message::admin::{Declined, Edit};
@@ -184,9 +184,13 @@ impl Scale {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let Scale { app, min, max, idle_s } = self;
         let idle = idle_s.map(|seconds| Duration::from_secs(seconds.into()));
+        let was_stopped = cluster.status()?.map.apps.get(app.as_str()).is_some_and(|it| it.scale.max == 0);
         let map = cluster.edit(Edit::Scale { app: app.as_str().into(), min, max, idle })?;
         let scale = app_named(&map, &app)?.scale;
         print(format!("{app} is to have {} to {} executors", scale.min, scale.max));
+        if was_stopped && scale.max > 0 && indexes::imports::allow_builds(&map, &app) {
+            indexes::build(cluster, &app).context("the app is started")?.into_iter().for_each(print);
+        }
         Ok(())
     }
 }

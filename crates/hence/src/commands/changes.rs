@@ -6,22 +6,27 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use hence_lattice::Text;
 use hence_wire::index::{FINISH_CHANGES, READ_CHANGES};
+use hence_wire::message::admin::Status;
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::client::{Client, Request, Session, Way, has_code, may_be_too_large};
 use super::import::await_barrier;
+use super::indexes;
 use super::scans::status_after_all_writes;
 use crate::cluster::{Cluster, app_named, in_parallel};
 use crate::terminal::print;
 
 /// Between looks at shards that have been read to their ends.
 const IDLE: Duration = Duration::from_millis(250);
+/// How long a single pass waits for a stream that is being built.
+const AWAIT_BUILD: Duration = Duration::from_secs(20);
 
 /// Hands a stream's changes to a program, a batch at a time, or prints those that are waiting
 #[derive(clap::Args)]
@@ -82,10 +87,11 @@ impl Changes {
         let status = if self.once { status_after_all_writes(cluster)? } else { cluster.status()? };
         let has_streams = app_named(&status.map, &self.app)?.manifest.functions.contains_key(READ_CHANGES);
         ensure!(has_streams, "{} has no stream of changes", self.app);
+        let is_whole = !self.once || self.await_build(cluster, &status)?;
         if self.once {
             await_barrier(cluster)?;
         }
-        let mut client = Client::new(cluster, &status, &self.app, false, std::mem::take(&mut self.way))?;
+        let mut client = Client::new(cluster, &status, &self.app, true, std::mem::take(&mut self.way))?;
         let place = |shard, limit| Place { shard, after: None, limit, session: Session::default() };
         self.shards.sort_unstable();
         self.shards.dedup();
@@ -100,7 +106,26 @@ impl Changes {
             self.follow(client.worker(worker), places, &has_failed)
                 .inspect_err(|_| has_failed.store(true, Relaxed))
         };
-        in_parallel(&Vec::from_iter(0..workers), work).into_iter().collect()
+        in_parallel(&Vec::from_iter(0..workers), work).into_iter().collect::<Result<()>>()?;
+        ensure!(
+            is_whole,
+            "{} is not built yet, so it lacks older records: see `hence indexes {}`",
+            self.stream,
+            self.app
+        );
+        Ok(())
+    }
+
+    /// Returns whether the stream is built, after waiting a little for that. The first read refuses a name that is no stream's.
+    fn await_build(&self, cluster: &Cluster, status: &Status) -> Result<bool> {
+        let (name, began) = (Text::from(self.stream.as_str()), Instant::now());
+        let mut is_built = !app_named(&status.map, &self.app)?.manifest.indexes.contains_key(&name)
+            || indexes::is_built(cluster, status, &self.app, &name)?;
+        while !is_built && began.elapsed() < AWAIT_BUILD {
+            std::thread::sleep(IDLE);
+            is_built = indexes::is_built(cluster, &cluster.status()?, &self.app, &name)?;
+        }
+        Ok(is_built)
     }
 
     fn follow(&self, mut client: Client, mut places: Vec<Place>, has_failed: &AtomicBool) -> Result<()> {

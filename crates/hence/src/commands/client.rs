@@ -23,6 +23,8 @@ const MAX_ATTEMPTS: usize = 3;
 const MAX_DATE_ERROR: Duration = Duration::from_secs(30);
 /// Each call that runs beside others leaves a token, and proxies and gateways take only so long a header.
 const MAX_HEADER: usize = 6000;
+/// A batch of a stream may be larger than any other result.
+const MAX_ANSWER: u64 = 32 << 20;
 const TOO_MANY_MISSES: &str = "too_many_misses";
 
 /// How a command reaches the gateways.
@@ -129,10 +131,8 @@ pub fn may_be_too_large(error: &anyhow::Error) -> bool {
 impl Client {
     /// An `internal` one may call any function, as the app's own functions can.
     pub fn new(cluster: &Cluster, status: &Status, app: &str, internal: bool, way: Way) -> Result<Client> {
-        let mut key = super::keys::usual(cluster, &status.map, app)?;
-        if internal {
-            key = hence_gateway::internal_key(&status.map, blake3::hash(key.as_bytes()).as_bytes());
-        }
+        let key =
+            if internal { super::keys::internal } else { super::keys::usual }(cluster, &status.map, app)?;
         let (may_be_balanced, receipt_life) = (way.gateway.is_some(), status.map.settings.receipt_life);
         let (http, gateways) = match way.gateway {
             Some(url) => (http(way.authority)?, vec![url.trim_end_matches('/').to_owned()]),
@@ -189,7 +189,12 @@ impl Client {
                 is_in_doubt |= attempts.under_way > 0;
                 attempts.start(gateway, move || {
                     let mut answer = request.send(arguments)?;
-                    Ok((answer.body_mut().read_to_string()?, answer, tokens, is_call))
+                    Ok((
+                        answer.body_mut().with_config().limit(MAX_ANSWER).read_to_string()?,
+                        answer,
+                        tokens,
+                        is_call,
+                    ))
                 });
             }
             ensure!(attempts.under_way > 0, unknown(&problem, &idempotency_key));

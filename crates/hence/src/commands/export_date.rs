@@ -20,6 +20,7 @@ use hence_wire::map::Role;
 use hence_wire::message::admin::{Edit, Status};
 use serde::Deserialize;
 
+use super::indexes::moved_streams;
 use super::used_keys::{self, UsedKey};
 use crate::cluster::Cluster;
 use crate::terminal::wait;
@@ -42,6 +43,7 @@ struct Header {
     used: Vec<UsedKey>,
     #[serde(default)]
     apps: Vec<Text>,
+    stream: Option<moved_streams::Ids>,
 }
 
 /// The latest date in an import's input, in Unix milliseconds. Its reader raises it, and the command acts on it.
@@ -56,7 +58,7 @@ pub struct ExportDate {
     reached: AtomicU64,
     /// When cluster time was last found to be before it.
     was_ahead: Mutex<Option<Instant>>,
-    /// Those whose keys have no receipts yet.
+    /// Those whose keys have no receipts yet, or whose ids are not in their streams.
     used: Mutex<Vec<Header>>,
 }
 
@@ -80,7 +82,7 @@ impl ExportDate {
                 self.used
                     .lock()
                     .expect("a panic aborts")
-                    .extend(Some(header).filter(|it| !it.used.is_empty()));
+                    .extend(Some(header).filter(|it| !it.used.is_empty() || it.stream.is_some()));
                 rest[..end].fill(b' ');
             }
         }
@@ -97,8 +99,11 @@ impl ExportDate {
     /// Has every member of every ledger refuse the keys from before the dates that have been read, if cluster time has reached those.
     pub fn expire_keys(&self, cluster: &Cluster, app: &str) -> Result<()> {
         // The lock holds the reading back meanwhile.
-        for Header { used, apps, .. } in self.used.lock().expect("a panic aborts").drain(..) {
-            used_keys::save(cluster, app, &used, &apps)?;
+        for Header { used, apps, stream, .. } in self.used.lock().expect("a panic aborts").drain(..) {
+            match stream {
+                Some(ids) => ids.save(cluster, app)?,
+                None => used_keys::save(cluster, app, &used, &apps)?,
+            }
         }
         let date = self.read.load(SeqCst);
         if !self.has_reached_time(cluster)? || date <= self.applied.load(SeqCst) {

@@ -18,14 +18,13 @@ use hence_wire::import::{ImportEdit, Position};
 use hence_wire::message::admin::Edit;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
-use super::export_date::{ExportDate, LEDGERS_HEAR_WITHIN};
+use super::export_date::ExportDate;
 use super::import_repeats::{REPEAT, Refusal, Repeats, keep_earlier};
 use super::imported_jobs::JobsCheck;
 use super::indexes;
 use super::lost::has_cleared;
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner, wait};
-use hence_wire::map::Map;
 
 /// A batch ends with the line that brings it to this size. Changing it makes a resumed input look like another.
 const BATCH_BYTES: usize = 4 << 20;
@@ -74,31 +73,14 @@ pub fn part(text: &str) -> Result<(u32, u32), &'static str> {
 impl Import {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let (app, is_first) = (self.app.clone(), self.part.is_none_or(|(part, _)| part == 0));
-        // The parts of one import begin together, and may get in one another's way here.
-        let close = || {
-            let map = cluster.controllers_map()?;
-            let is_known = |last: &hence_wire::import::Import| {
-                !last.is_over()
-                    || last.phase.done().is_some()
-                        && last.app == app
-                        && self.name.as_deref() == Some(&last.name)
-            };
-            match self.abort || map.import.as_ref().is_some_and(is_known) || indexes::are_closed(&map, &app) {
-                true => Ok(()),
-                false => indexes::close(cluster, &map, &app, None),
-            }
-        };
-        if !app_named(&cluster.status()?.map, &app)?.manifest.indexes.is_empty() {
-            wait("Closing the indexes", LEDGERS_HEAR_WITHIN, || {
-                Ok(close().err().map(|why| why.to_string()))
-            })?;
+        if !self.abort {
+            let known_files =
+                self.part.is_none_or(|(_, parts)| parts == 1) && total_bytes(&self.files)?.is_some();
+            indexes::imports::close(cluster, &app, self.name.as_deref(), known_files.then_some(&self.files))?;
         }
         let imported = self.import(cluster);
-        let is_due = |map: Map| {
-            map.apps.get(app.as_str()).is_some_and(|it| !it.manifest.indexes.is_empty())
-                && map.import.is_none_or(|it| it.is_over() || it.app != app)
-        };
-        let builds = (is_first || imported.is_err()) && cluster.controllers_map().is_ok_and(is_due);
+        let builds = (is_first || imported.is_err())
+            && cluster.controllers_map().is_ok_and(|map| indexes::imports::allow_builds(&map, &app));
         let built = if builds {
             indexes::build(cluster, &app).context("the lines are imported")
         } else {

@@ -129,7 +129,7 @@ fn may_have_unmarked_runs(cluster: &Cluster, status: &Status, name: &str) -> Res
     let app = app_named(&status.map, name)?;
     let declared = app.manifest.families.iter().chain(&app.retired.families);
     let families = declared
-        .filter(|(family, _)| !Hidden::has_name(family))
+        .filter(|(family, _)| !Hidden::has_name(family) && !hence_wire::index::is_reserved(family))
         .map(|(family, it)| Family::new(status.map.namespace(name), family, it.kind));
     let (families, mut has_data) = (Vec::from_iter(families), false);
     super::scans::scan(cluster, status, Selection::keys_of(families.iter().copied()), |page| {

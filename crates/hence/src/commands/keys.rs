@@ -45,17 +45,33 @@ impl Key {
 
 /// The one that is kept in the cluster's folder, so that asking again does not grow the map.
 pub fn usual(cluster: &Cluster, map: &Map, app: &str) -> Result<String> {
-    // Names that begin with a dot are kept for other keys, such as the console's.
-    let file = app.strip_prefix('.').map_or(app.into(), |rest| format!("%2E{rest}"));
-    let (keys, path) = (&app_named(map, app)?.keys, cluster.dir.join("keys").join(file));
-    let works = |text: &String| keys.iter().any(|key| blake3::hash(text.as_bytes()) == key.hash);
-    if let Some(text) = std::fs::read_to_string(&path).ok().filter(works) {
+    if let Some(text) = kept(cluster, map, app)? {
         return Ok(text);
     }
     let text = make(cluster, app)?;
     // A read-only folder costs a new key each time.
-    let _ = write_file(&path, &text);
+    let _ = write_file(&path_of(cluster, app), &text);
     Ok(text)
+}
+
+/// One that may call any function. It is the twin of any key that the app has, so it costs none even in a read-only folder.
+pub fn internal(cluster: &Cluster, map: &Map, app: &str) -> Result<String> {
+    let hash = match (kept(cluster, map, app)?, app_named(map, app)?.keys.last()) {
+        (None, Some(key)) => key.hash,
+        _ => blake3::hash(usual(cluster, map, app)?.as_bytes()).into(),
+    };
+    Ok(hence_gateway::internal_key(map, &hash))
+}
+
+fn kept(cluster: &Cluster, map: &Map, app: &str) -> Result<Option<String>> {
+    let keys = &app_named(map, app)?.keys;
+    let works = |text: &String| keys.iter().any(|key| blake3::hash(text.as_bytes()) == key.hash);
+    Ok(std::fs::read_to_string(path_of(cluster, app)).ok().filter(works))
+}
+
+fn path_of(cluster: &Cluster, app: &str) -> std::path::PathBuf {
+    // Names that begin with a dot are kept for other keys, such as the console's.
+    cluster.dir.join("keys").join(app.strip_prefix('.').map_or(app.into(), |rest| format!("%2E{rest}")))
 }
 
 fn make(cluster: &Cluster, app: &str) -> Result<String> {

@@ -21,7 +21,7 @@ mod found;
 mod import;
 mod import_repeats;
 mod imported_jobs;
-mod indexes;
+pub mod indexes;
 mod jobs;
 mod keys;
 mod ledger;

@@ -50,6 +50,11 @@ pub enum Storage {
         /// Also erase the sound writes that they have had lately
         #[arg(long)]
         with_later_writes: bool,
+        // Off by default, as it stops every call that reads an index. Give it if these ids matter more. It has no gain to measure.
+        // See journal/bugs/one-deleted-id-closes-every-index.md.
+        /// Go ahead though other ids stay lost, so that no index can be built until those are repaired or deleted
+        #[arg(long)]
+        close_indexes: bool,
     },
     /// Repairs from the backup the ids that no store can read, with every write
     Recover {
@@ -68,8 +73,8 @@ impl Storage {
                 if keep { Ok(()) } else { nodes.iter().try_for_each(|name| super::up::remove(dir, name)) }
             }
             Storage::Lost { ids } => super::lost::list(&cluster, ids),
-            Storage::Delete { names, spans, with_later_writes } => {
-                super::lost::delete(&cluster, names, spans, with_later_writes)
+            Storage::Delete { names, spans, with_later_writes, close_indexes } => {
+                super::lost::delete(&cluster, names, spans, with_later_writes, close_indexes)
             }
             Storage::Recover { repair } => super::lost::recover(&cluster, &repair),
             Storage::Fill { id } => {

@@ -95,3 +95,143 @@ fn a_stream_keeps_its_number_of_shards_even_through_code_without_it() {
     cluster.run("rollback app");
     assert_eq!(cluster.run("changes app out --shards 0,1,1,2,0").lines().count(), 4);
 }
+
+/// The lines of one pass, which it takes out of the stream.
+fn drain(cluster: &Cluster, app: &str) -> String {
+    succeeds(cluster.command(&format!("changes {app} out --once --parallel 1")).args(["--", "cat"])) + "\n"
+}
+
+const DATES: &str = r#"
+    export const endIn = mutation((ctx, { id, ms }: any) => posts.clear(ctx, id, { at: ctx.now() + ms }));"#;
+
+#[test]
+fn no_value_is_too_large_or_too_deep_for_a_stream_and_no_large_one_hides_an_expiry() {
+    let more = r#"
+        export const large = mutation((ctx, id: string) => posts.put(ctx, id, Array(2_600_000).fill({})));
+        export const deep = mutation((ctx) => posts.put(ctx, "deep", JSON.parse("[".repeat(1000) + "]".repeat(1000))));
+        export const expire = mutation((ctx) => ["large", "small"].forEach((id) => posts.clear(ctx, id, { at: ctx.now() - 29_000 })));"#;
+    let (cluster, mut client) = crate::indexes::serving(&format!("{APP}{more}"));
+    client.call("large", json!("large")).ok();
+    client.call("deep", json!({})).ok();
+    client.call("put", json!({ "small": 1 })).ok();
+    let lines = drain(&cluster, "app");
+    assert_eq!(lines.lines().count(), 3);
+    assert!(lines.contains(&format!(r#""value":{}{}}}"#, "[".repeat(1000), "]".repeat(1000))));
+    assert_eq!(lines.matches("{}").count(), 2_600_000);
+
+    client.call("expire", json!({})).ok();
+    let mut later = String::new();
+    eventually("the expiries", || {
+        later += &drain(&cluster, "app");
+        ["large", "small"].iter().all(|id| later.contains(&format!(r#""id":"{id}"}}"#))).then_some(())
+    });
+}
+
+#[test]
+fn a_key_that_had_only_a_date_when_its_stream_was_built_has_a_sweep_for_that_date() {
+    let (cluster, mut client) =
+        crate::indexes::serving(&format!("{}{DATES}", APP.replace("changes(\"", "void (\"")));
+    client.call("endIn", json!({ "id": "empty", "ms": 3_600_000 })).ok();
+    succeeds(cluster.command("deploy").arg(cluster.write_app("app", &format!("{APP}{DATES}"))));
+    assert_eq!(crate::index_upkeep::jobs(&cluster)["later"], 1);
+}
+
+#[test]
+fn a_record_that_an_import_brings_back_and_that_is_deleted_before_the_build_does_not_stay_in_the_receiver() {
+    let (cluster, mut client) = serving();
+    client.call("put", json!({ "a": 1 })).ok();
+    client.call("remove", json!("a")).ok();
+    eventually("the sweep", || (crate::indexes::stored(&cluster, "out")[1] == json!([])).then_some(()));
+    cluster.run("scale app --max 0");
+    let lines =
+        crate::indexes::lines(&cluster, [json!({ "family": "posts", "id": "a", "value": "imported" })]);
+    succeeds(cluster.command("import app").arg(lines));
+    let mut starting = cluster.command("scale app --max 2");
+    // With no way to a gateway it starts the app, and cannot build.
+    let mut starting =
+        starting.env("HENCE_GATEWAY", "http://127.0.0.1:1").stderr(Stdio::null()).spawn().unwrap();
+    let read = json!({ "name": "out", "shard": 0, "after": null, "limit": 10 });
+    let mut seen = String::new();
+    for shard in 0..3 {
+        let mut read = read.clone();
+        read["shard"] = shard.into();
+        let batch = client.call("$index%2Fread", read).ok();
+        for mut item in batch["items"].as_array().unwrap().clone() {
+            item["version"] = batch["version"].clone();
+            seen += &format!("{item}\n");
+        }
+        client
+            .call("$index%2Fdone", json!({ "name": "out", "shard": shard, "members": batch["members"] }))
+            .ok();
+    }
+    client.call("remove", json!("a")).ok();
+    starting.kill().unwrap();
+    starting.wait().unwrap();
+    cluster.run("indexes app --build");
+    eventually("the deletion", || {
+        seen += &drain(&cluster, "app");
+        (received(&seen) == json!({})).then_some(())
+    });
+}
+
+#[test]
+fn a_reader_that_goes_on_from_an_imported_export_misses_no_deletion_or_expiry() {
+    let source = format!("{APP}{DATES}");
+    let (cluster, mut client) = crate::indexes::serving(&source);
+    client.call("put", json!({ "kept": 1, "swept": 2, "unswept": 3, "expired": 4, "expiring": 5 })).ok();
+    let mut seen = drain(&cluster, "app");
+    client.call("remove", json!("swept")).ok();
+    eventually("its entry", || cluster.run("changes app out").contains("swept").then_some(()));
+    cluster.run("jobs app --pause");
+    client.call("remove", json!("unswept")).ok();
+    client.call("endIn", json!({ "id": "expired", "ms": 0 })).ok();
+    client.call("endIn", json!({ "id": "expiring", "ms": 3_600_000 })).ok();
+    let out = cluster.scratch.path().join("out");
+    assert!(succeeds(cluster.command("export app").arg(&out)).starts_with("Exported "));
+
+    // By the import, the last has long expired too.
+    let files =
+        Vec::from_iter(out.read_dir().unwrap().map(|entry| entry.unwrap().path()).filter(|it| it.is_file()));
+    for file in &files {
+        let age = |line: &str| {
+            let mut line: Value = serde_json::from_str(line).unwrap();
+            line.get_mut("expires").map(|date| *date = 1000.into()).map(|()| line.to_string())
+        };
+        let text = std::fs::read_to_string(file).unwrap();
+        std::fs::write(file, String::from_iter(text.lines().map(|it| age(it).unwrap_or(it.into()) + "\n")))
+            .unwrap();
+    }
+    cluster.deploy(&cluster.write_app("copy", &source));
+    cluster.run("scale copy --max 0");
+    succeeds(cluster.command("import copy").args(&files));
+    assert!(cluster.run("scale copy --max 2").contains("Built the index out"));
+    seen += &drain(&cluster, "copy");
+    assert_eq!(received(&seen), json!({ "kept": 1 }));
+}
+
+#[test]
+fn a_stream_and_an_index_cannot_take_each_others_names() {
+    let (cluster, _) = serving();
+    let deploy = |declared: &str| {
+        let source = APP
+            .replace("{ changes,", "{ changes, index,")
+            .replace(r#"changes("out", posts, { shards: 3 })"#, declared);
+        let mut command = cluster.command("deploy");
+        command.arg(cluster.write_app("app", &source));
+        command
+    };
+    assert!(fails(&mut deploy(r#"index("out", posts, () => [])"#)).contains("another name"));
+    succeeds(&mut deploy(r#"index("all", posts, () => [])"#));
+    assert!(fails(&mut deploy(r#"index("out", posts, () => [])"#)).contains("another name"));
+    assert!(fails(&mut deploy(r#"changes("all", posts)"#)).contains("another name"));
+    cluster.run("rollback app");
+}
+
+#[test]
+fn a_reader_whose_folder_has_no_key_makes_none() {
+    let (cluster, _) = serving();
+    let keys = cluster.run("key app --list");
+    std::fs::remove_file(cluster.dir().join("keys/app")).unwrap();
+    cluster.run("changes app out");
+    assert_eq!(cluster.run("key app --list"), keys);
+}

@@ -12,9 +12,9 @@ use serde_json::{Value, json};
 use crate::harness::{Client, Cluster, Waiting, eventually, fails, succeeds, together};
 
 const APP: &str = include_str!("../../../../testing/check/app/witness/indexed.ts");
-const NOT_BUILT: &str = "is not built yet";
+const NOT_BUILT: &str = "this code has no index";
 
-fn serving(source: &str) -> (Cluster, Client) {
+pub fn serving(source: &str) -> (Cluster, Client) {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 4 --ledgers 2");
     let client = cluster.deploy(&cluster.write_app("app", source));
@@ -22,15 +22,24 @@ fn serving(source: &str) -> (Cluster, Client) {
     (cluster, client)
 }
 
-/// The app with no indexes, whose pages all throw as unbuilt ones do.
+/// The app with no indexes, whose pages all throw.
 fn unindexed() -> String {
     let stub =
         format!("const index = (..._: any[]) => ({{ page() {{ throw new Error({NOT_BUILT:?}); }} }});");
     APP.replace("{ index, map", "{ map").replace("type Post =", &format!("{stub}\ntype Post ="))
 }
 
-fn write(client: &mut Client, steps: Value) {
+pub fn write(client: &mut Client, steps: Value) {
     client.call("write", json!({ "steps": steps })).ok();
+}
+
+/// Nothing may follow a date on its key, as that may have passed.
+fn two_steps(random: &mut Rng, now: u64) -> Vec<Value> {
+    let [first, second] = [(); 2].map(|()| random_step(random, now));
+    let follows_date = first[3].get("at").is_some()
+        && first[1] == "clear"
+        && [0, 2].iter().all(|at| first[at] == second[at]);
+    if follows_date { vec![first] } else { vec![first, second] }
 }
 
 fn random_step(random: &mut Rng, now: u64) -> Value {
@@ -73,8 +82,7 @@ fn under_load(client: &Client, may_be_unbuilt: bool, work: impl Fn(&dyn Fn()) + 
         while !is_done.load(SeqCst) {
             let now = client.call("now", json!({})).ok().as_u64().unwrap();
             let function = ["write", "writeAndCompare", "check"][number % 3];
-            let answer = client
-                .call(function, json!({ "steps": [random_step(random, now), random_step(random, now)] }));
+            let answer = client.call(function, json!({ "steps": two_steps(random, now) }));
             if function != "write"
                 && !(may_be_unbuilt && answer.status == 422 && answer.thrown().contains(NOT_BUILT))
             {
@@ -87,12 +95,12 @@ fn under_load(client: &Client, may_be_unbuilt: bool, work: impl Fn(&dyn Fn()) + 
 }
 
 /// The lists of an index that have entries, live or dead, and the records that have.
-fn stored(cluster: &Cluster, index: &str) -> [Value; 2] {
+pub fn stored(cluster: &Cluster, index: &str) -> [Value; 2] {
     ["entries", "records"]
         .map(|part| cluster.run(&format!("state app $index/{index}/{part}")).lines().collect())
 }
 
-fn lines(cluster: &Cluster, lines: impl IntoIterator<Item = Value>) -> PathBuf {
+pub fn lines(cluster: &Cluster, lines: impl IntoIterator<Item = Value>) -> PathBuf {
     let path = cluster.scratch.path().join("lines.jsonl");
     std::fs::write(&path, String::from_iter(lines.into_iter().map(|line| format!("{line}\n")))).unwrap();
     path
@@ -126,7 +134,7 @@ fn pages_equal_a_scan_under_concurrent_writes_and_deaths_and_erased_records_leav
 }
 
 #[test]
-fn a_page_is_exact_or_throws_through_builds_rollbacks_and_imports_on_live_data() {
+fn a_page_is_exact_and_fails_no_call_through_builds_rollbacks_and_imports_on_live_data() {
     let (cluster, client) = serving(&unindexed());
     let deploy = |source: &str| succeeds(cluster.command("deploy").arg(cluster.write_app("app", source)));
     under_load(&client, true, |compare| {
@@ -165,7 +173,7 @@ fn a_build_covers_many_ids_and_large_maps_and_names_a_record_that_it_cannot_take
 
     let complaint = fails(cluster.command("deploy").arg(cluster.write_app("app", APP)));
     assert!(complaint.contains(r#"the index "byTag" cannot take the id "bad""#), "{complaint}");
-    assert!(client.call("tagged", json!({ "tag": "x" })).thrown().contains(NOT_BUILT));
+    assert_eq!(client.post("tagged", None, br#"{"tag": "x"}"#).unwrap().body["code"], "index_not_built");
     assert!(cluster.run("indexes app").contains("not built"));
     for post in ["p0", "p599", "p999"] {
         assert_eq!(client.call("liking", json!({ "post": post })).ok(), json!(["fan"]));
@@ -387,8 +395,8 @@ fn strings_are_paged_by_prefix_and_bad_use_is_refused_with_nothing_saved() {
         const all = register("all"), seed = Math.random();
         index("i", all, () => [{ in: "", by: seed }]);
         export const put = mutation((ctx) => all.put(ctx, "id", 1));"#;
-    let mut client = cluster.deploy(&cluster.write_app("other", dated));
-    assert!(client.call("put", json!({})).thrown().contains("random number of the top level"));
+    let complaint = fails(cluster.command("deploy").arg(cluster.write_app("other", dated)));
+    assert!(complaint.contains("random number of the top level"), "{complaint}");
 }
 
 #[test]
@@ -400,6 +408,8 @@ fn a_list_whose_id_is_lost_and_deleted_is_built_again() {
     write(&mut client, ids.iter().map(put).collect());
     folders.iter().for_each(|folder| assert!(crate::store_files::flip(folder, "value of victim") > 0));
     eventually("it is missed", || (cluster.run("storage lost victim") == "victim").then_some(()));
+    assert!(cluster.refuses("storage delete victim").contains("--close-indexes"));
+    assert!(!cluster.run("indexes app").contains("not built"));
     crate::lost_ids::delete_lost(&cluster);
     let left = Vec::from_iter(
         cluster.run("state app posts").lines().map(String::from).collect::<std::collections::BTreeSet<_>>(),

@@ -44,6 +44,8 @@ mod hostile;
 mod identity;
 mod import_losses;
 mod imports;
+mod index_builds;
+mod index_upkeep;
 mod indexes;
 mod job_progress;
 mod jobs;

@@ -36,6 +36,8 @@ pub struct Waiting {
     answers: Option<Js>,
     missing: Missing,
     promise: Pending,
+    /// Whether a value is to stay JSON.
+    is_text: bool,
 }
 
 impl Waiting {
@@ -54,9 +56,13 @@ pub(super) fn begin(
     ids: Ref,
     part: Ref,
 ) -> Attempt<Js> {
-    let vm = &engine.vm;
-    let selector = selector_for(vm, family, method, part)?;
-    let question = Question { call, mark: memo::mark(engine, call)?, family, selector };
+    let selector = selector_for(&engine.vm, family, method, part)?;
+    ask(engine, Question { call, mark: memo::mark(engine, call)?, family, selector }, method, ids)
+}
+
+#[inline]
+pub(super) fn ask(engine: &Engine, question: Question, method: Method, ids: Ref) -> Attempt<Js> {
+    let (vm, family) = (&engine.vm, question.family);
     let mut missing = Missing::new();
     let many = matches!(method, Method::GetMany | Method::ElementOfMany);
     let answer = match many {
@@ -71,9 +77,37 @@ pub(super) fn begin(
     if missing.is_empty() {
         return vm.fulfilled(answer);
     }
-    let (promise, pending) = vm.promise()?;
-    let waiting = Waiting { question, answers: many.then_some(answer), missing, promise: pending };
-    vm.charge(waiting.weight())?;
+    wait(engine, |promise| Waiting {
+        question,
+        answers: many.then_some(answer),
+        missing,
+        promise,
+        is_text: false,
+    })
+}
+
+/// Reads a register or a field as its JSON, which is never too large or too deep to decode. No memo may do this.
+pub(super) fn ask_for_text(engine: &Engine, question: Question, id: Ref) -> Attempt<Js> {
+    let (vm, mut missing) = (&engine.vm, Missing::new());
+    if let Some(text) = text_from_host(engine, &question, &check::name(vm, "an id", id)?)? {
+        return vm.fulfilled(text);
+    }
+    missing.push((0, vm.keep(id), None));
+    vm.charge(size_of::<Miss>())?;
+    wait(engine, |promise| Waiting { question, answers: None, missing, promise, is_text: true })
+}
+
+fn text_from_host(engine: &Engine, question: &Question, id: &str) -> Attempt<Option<Js>> {
+    engine.with_host(|host| match host.read(question, id) {
+        Some((Part::Json(json), _)) => engine.vm.string(json).map(Some),
+        found => Ok(found.map(|_| Js::UNDEFINED)),
+    })
+}
+
+fn wait(engine: &Engine, with: impl FnOnce(Pending) -> Waiting) -> Attempt<Js> {
+    let (promise, pending) = engine.vm.promise()?;
+    let waiting = with(pending);
+    engine.vm.charge(waiting.weight())?;
     engine.waits.borrow_mut().reads.push(waiting);
     Ok(promise)
 }
@@ -188,7 +222,7 @@ fn answer_from(engine: &Engine, part: Part, slot: Option<&DecodedSlot>, trace: O
 }
 
 #[inline]
-fn selector_for(vm: &Vm, family: Family, method: Method, part: Ref) -> Attempt<Selector> {
+pub(super) fn selector_for(vm: &Vm, family: Family, method: Method, part: Ref) -> Attempt<Selector> {
     // One element more than is allowed shows that there are too many.
     let limit = |limit: Ref| {
         check::limit(vm, "limit", limit).map(|limit| limit.min(u64::from(MAX_ELEMENTS) + 1) as u32)
@@ -217,9 +251,12 @@ fn selector_for(vm: &Vm, family: Family, method: Method, part: Ref) -> Attempt<S
 impl Waiting {
     fn retry(&mut self, engine: &Engine) -> Attempt<Option<Js>> {
         for (index, id, trace) in std::mem::take(&mut self.missing) {
-            let Some(answer) =
-                ask_host(engine, &self.question, &check::name(&engine.vm, "an id", id.get())?, trace)?
-            else {
+            let name = check::name(&engine.vm, "an id", id.get())?;
+            let answer = match self.is_text {
+                true => text_from_host(engine, &self.question, &name)?,
+                false => ask_host(engine, &self.question, &name, trace)?,
+            };
+            let Some(answer) = answer else {
                 self.missing.push((index, id, trace));
                 continue;
             };

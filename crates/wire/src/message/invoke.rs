@@ -256,6 +256,8 @@ pub enum Refusal {
     BrokenCode,
     /// The request's ledger has other code for the app. Its gateway is to send it again, with the newest that it knows.
     OtherCode,
+    /// The request needs an index that is not built. It is to wait at its gateway for that, or for other code.
+    IndexNotBuilt(crate::level::Since<2, ()>),
 }
 
 impl Refusal {
@@ -273,6 +275,7 @@ impl Refusal {
                 | Overloaded(_)
                 | BusyGuard(_)
                 | OtherCode
+                | IndexNotBuilt(_)
         )
     }
 }

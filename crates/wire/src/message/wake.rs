@@ -65,6 +65,8 @@ pub struct ReadSet {
     /// Only a live query notes these.
     tags: Vec<Tag>,
     pub dates: DatesRead,
+    /// Whether it has asked for a page of an index that is not built.
+    pub has_unbuilt_index: crate::level::Since<2, bool>,
 }
 
 impl ReadSet {
@@ -84,6 +86,7 @@ impl ReadSet {
     pub fn include(&mut self, other: ReadSet) {
         other.tags.into_iter().for_each(|tag| self.add(tag));
         self.dates.include(other.dates);
+        self.has_unbuilt_index.0 |= other.has_unbuilt_index.0;
     }
 
     fn compact(&mut self) {

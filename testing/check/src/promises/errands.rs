@@ -41,7 +41,7 @@ pub fn apps(graph: &Graph, findings: &mut Findings) {
     }
 }
 
-/// `hence storage delete` builds every index again, and pages throw until it returns.
+/// `hence storage delete` builds every index again, and a cluster of level 1 may fail pages until it returns.
 pub fn indexes(graph: &Graph, findings: &mut Findings) {
     for errand in &graph.history.errands {
         if let Errand::Indexes { sent, ended, body } = errand {

@@ -31,8 +31,7 @@ pub fn open(errands: &Rc<Errands>, tasks: &mut JoinSet<()>, rng: &mut Rng) {
 /// Returns the session's new token.
 async fn take_turn(errands: &Errands, token: &str, rng: &mut Rng) -> Option<String> {
     let function = ["indexedWriteAndCompare", "indexedCheck"][rng.usize(..2)];
-    let (arguments, sent) =
-        (&json!({ "steps": [step(rng), step(rng)] }).to_string(), errands.recording().now());
+    let (arguments, sent) = (&json!({ "steps": two_steps(rng) }).to_string(), errands.recording().now());
     let request = Request { function, arguments, token, ..Request::default() };
     let Response { status, token, body } = timeout(PATIENCE, errands.ask_neighbour(request)).await.ok()??;
     if [200, 422].contains(&status) {
@@ -40,6 +39,15 @@ async fn take_turn(errands: &Errands, token: &str, rng: &mut Rng) -> Option<Stri
         errands.recording().add(&Event::Errand(Errand::Indexes { sent, ended, body }));
     }
     (status == 200).then_some(token)
+}
+
+/// Nothing may follow a date on its key, as that may have passed.
+fn two_steps(rng: &mut Rng) -> Vec<Value> {
+    let [first, second] = [(); 2].map(|()| step(rng));
+    let follows_date = first[3].get("at").is_some()
+        && first[1] == "clear"
+        && [0, 2].iter().all(|at| first[at] == second[at]);
+    if follows_date { vec![first] } else { vec![first, second] }
 }
 
 fn step(rng: &mut Rng) -> Value {

@@ -33,7 +33,6 @@ impl Cluster {
     }
 
     /// Deploys other code in place of the workload's, with no executor yet.
-    #[cfg(test)]
     pub fn install(&mut self, bundle: hence_wire::message::invoke::Bundle) {
         let manifest = hence_runtime::Runtime::load(APP, &Arc::new(bundle.clone()), LIMITS)
             .expect("the app loads")

@@ -3,6 +3,7 @@
 //! change hands, and old keys are replayed by strangers.
 
 mod generate;
+pub mod index_users;
 mod probe;
 pub mod program;
 mod restored;

@@ -16,11 +16,12 @@ use hence_causal::Time;
 use hence_jobs::Hidden;
 use hence_lattice::{Family, Kind, Text};
 use hence_store::jsonl::{Lines, Summary};
-use hence_wire::map::{Declaration, Map};
+use hence_wire::map::{Declaration, Manifest, Map};
 use hence_wire::message::replicate::Receipt;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use tempfile::TempDir;
 
+use super::indexes::moved_streams;
 use super::used_keys;
 use crate::cluster::{Cluster, app_named, keep_new_files_private};
 use crate::terminal::print;
@@ -66,7 +67,10 @@ struct Draft {
     namespaces: Vec<Text>,
     folder: TempDir,
     scratch: TempDir,
-    /// Each folder to write to, and its families by name.
+    /// For the lines of its streams' families, from which their deletions are then listed.
+    streams: TempDir,
+    manifest: Manifest,
+    /// Each folder to write to, and its families by name. The first is `streams`.
     outputs: Vec<(PathBuf, BTreeMap<Family, Text>)>,
     /// Since 1970. The cluster may have applied any idempotency key that is dated earlier.
     date: Duration,
@@ -103,6 +107,12 @@ impl Export {
             None if self.offline => offline::write(&self, &cluster()?),
             None => online::write(&self, &cluster()?),
         }?;
+        moved_streams::write(
+            &draft.manifest,
+            draft.streams.path(),
+            draft.folder.path(),
+            draft.date.as_millis() as u64,
+        )?;
         draft.outputs.iter().try_for_each(|(folder, _)| File::open(folder)?.sync_all())?;
         let named =
             fs::rename(draft.folder.path(), &self.out).and_then(|()| File::open(self.parent())?.sync_all());
@@ -142,13 +152,17 @@ impl Draft {
         let retired = of_any_kind.chain(app.retired.families.iter().filter(is_data).map(named));
         let retired = retired.filter(|(family, _)| !declared.contains_key(family));
         let retired = Some((folder.path().join(RETIRED), BTreeMap::from_iter(retired)));
-        let mut outputs = vec![(folder.path().into(), declared)];
+        let streams = beside()?;
+        let of_streams = (streams.path().into(), moved_streams::families(&app.manifest, namespace));
+        let mut outputs = vec![of_streams, (folder.path().into(), declared)];
         outputs.extend(retired.filter(|(_, families)| !families.is_empty()));
         outputs.iter().try_for_each(|(folder, _)| fs::create_dir_all(folder))?;
         Ok(Draft {
             namespaces: app.retired.namespaces.iter().cloned().chain([namespace.into()]).collect(),
             folder,
             scratch: beside()?,
+            streams,
+            manifest: app.manifest.clone(),
             outputs,
             date: UNIX_EPOCH.elapsed()?,
             time: None,
@@ -200,7 +214,9 @@ fn finish_part(part: Part) -> Result<Vec<Summary>> {
         file.into_inner()?.sync_all()?;
         Ok(summary)
     };
-    part.into_iter().map(finish).collect()
+    let summaries = part.into_iter().map(finish).collect::<Result<Vec<_>>>()?;
+    // The streams' keys are not in the export.
+    Ok(summaries.into_iter().skip(1).collect())
 }
 
 fn thread_count() -> usize {

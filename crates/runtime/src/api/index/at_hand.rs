@@ -14,8 +14,8 @@ use smallvec::SmallVec;
 
 use super::entries::Record;
 use super::{Index, index_at, is_given, order};
+use crate::api::check;
 use crate::api::web::Arguments;
-use crate::api::{check, memo};
 use crate::decoded::decode_one;
 use crate::engine::Engine;
 use crate::json::MAX_SPLICED_DEPTH;
@@ -59,13 +59,14 @@ impl Live {
     }
 }
 
-/// Takes a `ctx`, an index, an `in`, members, two bounds, and how many items are wanted. Gives an item, or `null` if it is dead, for
+/// Takes a `ctx`, an index, an `in`, members, two bounds, how many items are wanted, and how many writes count. Gives an item, or `null` if it is dead, for
 /// each member until the first that is not between the bounds, or until there are enough. Gives `undefined` if a read would wait.
 pub fn items(arguments: &Arguments) -> Attempt<Js> {
     let (engine, vm, index) = (arguments.engine, &arguments.engine.vm, index_at(arguments, 1)?);
     let (call, group) = (engine.call_of(arguments.get(0))?, check::name(vm, "`in`", arguments.get(2))?);
     let (low, high) = (vm.text(arguments.get(4))?, vm.text(arguments.get(5))?);
     let (mut items, mut wanted) = (vm.array(), arguments.get(6).as_number().unwrap_or_default());
+    let mark = arguments.get(7).as_number().unwrap_or_default() as u32;
     let Some(given) = arguments.get(3).elements() else { return Ok(Js::UNDEFINED) };
     let members = given.iter().map(|&it| check::name(vm, "an entry", it)).collect::<Attempt<Vec<_>>>()?;
     let within = members.iter().take_while(|it| order::is_between(it, low.as_deref(), high.as_deref()));
@@ -75,7 +76,7 @@ pub fn items(arguments: &Arguments) -> Attempt<Js> {
         let keys = keys.ok_or_else(|| vm.throw_error("an index has a bad entry"))?;
         let ids: SmallVec<[&str; BATCH]> = keys.iter().map(|(id, _)| &**id).collect();
         let hash = |at: usize, json: &str| index.live.hash((&*group, &*batch[at], json));
-        let values = read(engine, call, &index, (&ids, &keys[0].1), hash)?;
+        let values = read(engine, (call, mark), &index, (&ids, &keys[0].1), hash)?;
         for (((id, field), member), value) in keys.iter().zip(batch).zip(values) {
             let Some(Value { value, unchecked }) = value else { return Ok(Js::UNDEFINED) };
             engine.memo.depend_on(vm, index.source, id)?;
@@ -102,13 +103,13 @@ pub fn items(arguments: &Arguments) -> Attempt<Js> {
 /// The records that are at hand. `hash` takes the place of each and its JSON, which is empty if it is absent.
 fn read(
     engine: &Engine,
-    call: CallId,
+    (call, mark): (CallId, u32),
     index: &Index,
     (ids, field): (&[&str], &str),
     hash: impl Fn(usize, &str) -> u64,
 ) -> Attempt<SmallVec<[Option<Value>; BATCH]>> {
     let selector = if index.is_map() { Selector::Element(field.into()) } else { Selector::Whole };
-    let question = Question { call, mark: memo::mark(engine, call)?, family: index.source, selector };
+    let question = Question { call, mark, family: index.source, selector };
     let (mut values, mut outcome) = (SmallVec::from_elem(None, ids.len()), Ok(()));
     engine.with_host(|host| {
         host.read_batch(&question, ids, &mut |at, part, slot| match part {

@@ -30,7 +30,31 @@ pub struct Entry {
     parts: String,
 }
 
+/// How a stream holds an id, for the commands that move one to another cluster.
+pub struct StreamEntry {
+    pub shard: String,
+    pub member: String,
+    pub line: String,
+}
+
+impl StreamEntry {
+    /// `None` if the id is too long for a stream.
+    pub fn of(id: &str, shards: u64) -> Option<StreamEntry> {
+        let entry = Some(Entry::in_stream(id, shards)).filter(|it| it.fits(id, ""))?;
+        Some(StreamEntry { member: entry.member(id, ""), line: entry.line(""), shard: entry.group })
+    }
+
+    pub fn id_of(member: &str) -> Option<String> {
+        order::record_of(member).map(|(id, _)| id.into())
+    }
+}
+
 impl Entry {
+    fn in_stream(id: &str, shards: u64) -> Entry {
+        let shard = hence_jobs::hash(&[id.as_bytes()]) % u128::from(shards);
+        Entry { group: shard.to_string(), parts: String::new() }
+    }
+
     pub fn member(&self, id: &str, field: &str) -> String {
         let mut member = self.parts.clone();
         order::push_record(&mut member, id, field);
@@ -41,7 +65,7 @@ impl Entry {
         (self.member(id, field).len() + self.group.len()).max(self.line(field).len()) <= MAX_ENTRY_BYTES
     }
 
-    fn line(&self, field: &str) -> String {
+    pub fn line(&self, field: &str) -> String {
         let mut line = String::new();
         order::push_text(&mut line, field);
         order::push_text(&mut line, &self.group);
@@ -89,8 +113,7 @@ fn run(engine: &Engine, index: &Index, &Record { id, field, value }: &Record) ->
     let function = match &index.listing {
         Listing::Function(function) => function,
         Listing::Changes(shards) => {
-            let shard = hence_jobs::hash(&[id.as_bytes()]) % u128::from(*shards);
-            let entry = Entry { group: shard.to_string(), parts: String::new() };
+            let entry = Entry::in_stream(id, *shards);
             let too_long = || must_be(&engine.vm, ErrorKind::Range, "an id", "under 1,000 bytes");
             return if entry.fits(id, field) { Ok(vec![entry]) } else { Err(too_long()) };
         }

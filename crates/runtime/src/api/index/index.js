@@ -5,26 +5,37 @@
  * @typedef {{ name: string, family: string, isMap: boolean, shards: number, source: any, entries: any, records: any, marks: any }} Parts
  * @typedef {Parts & { number: number }} Index
  * @typedef {[id: string, field: string | null, after?: string | null, onlyIndex?: string]} Key
+ * @typedef {{ family: string, keys: Key[], settled?: number, follows?: number, page?: number }} Sweep As in `hence_jobs::sweeps`.
  * @typedef {[id: string, hasLines: boolean, after: string | null]} Unbuilt
  * @param {Record<string, (...values: any[]) => any>} natives
  */
-({ snapshotOf, markOf, plan, within, atHand, gives, cursor, file, listed, isLive, startOf, dateRead, sweepLater }) => {
-  const MAX_BATCH = 1024, SWEEP_PAGE = 64, BUILD_FIELDS = 512, KEYS_A_SWEEP = 25, BUILD_FENCE_MS = 30_000;
-  /** The `settled` of a sweep that follows its keys' build, and so need not run again. */
-  const NO_RACE = 1;
+({
+  snapshotOf, markOf, notBuilt, writesSoFar, membersAt, valuesAt, textOf, plan, within, atHand, gives, cursor,
+  linesOf, file, listed, startOf, sweepLater, sweepBusy, followDate, mayRaceBuilds,
+}) => {
+  const MAX_BATCH = 1024, BUILD_FIELDS = 512, KEYS_A_SWEEP = 25, OLD_BUILD_FENCE_MS = 30_000;
+  /** The most lines that a write's own sweep takes, and that any other does. */
+  const OWN_PAGE = 64, PAGE = 1024;
+  /** The `settled` of a sweep that is no write's own, and need not wait. */
+  const NOT_A_WRITES = 1;
+  /** Of the values in a stream's batch, unless it has only one. */
+  const MAX_BATCH_CHARACTERS = 3_000_000;
   /** @type {Index[]} */
   const indexes = [];
 
-  /** @type {(index: Index, ctx: unknown, ids: string[], fields: string[]) => Promise<unknown[]>} */
-  const valuesOf = ({ isMap, source }, ctx, ids, fields) =>
-    isMap ? Promise.all(ids.map((id, at) => source.get(ctx, id, fields[at]))) : source.getMany(ctx, ids);
+  /** They are read under the call's first `writes`. @type {(index: Index, ctx: unknown, writes: number, ids: string[], fields: string[]) => Promise<unknown[]>} */
+  const valuesOf = ({ isMap, number }, ctx, writes, ids, fields) =>
+    isMap ? Promise.all(ids.map((id, at) => valuesAt(ctx, number, writes, id, fields[at]))) : valuesAt(ctx, number, writes, ids);
+
+  /** @type {(index: Index, ctx: unknown) => Promise<boolean>} */
+  const isBuilt = async ({ marks, number }, ctx) => (await marks.get(ctx, markOf(number))) % 2 === 0;
 
   /**
    * Does as `atHand` does, but waits for reads.
-   * @type {(index: Index, ctx: unknown, group: string, members: string[], low: unknown, high: unknown, wanted: number) => Promise<unknown[]>}
+   * @type {(index: Index, ctx: unknown, group: string, members: string[], low: unknown, high: unknown, wanted: number, writes: number) => Promise<unknown[]>}
    */
-  const fetchItems = async (index, ctx, group, members, low, high, wanted) => {
-    const [ids, fields] = within(members, low, high), values = await valuesOf(index, ctx, ids, fields), found = [];
+  const fetchItems = async (index, ctx, group, members, low, high, wanted, writes) => {
+    const [ids, fields] = within(members, low, high), values = await valuesOf(index, ctx, writes, ids, fields), found = [];
     for (let at = 0; at < ids.length && wanted > 0; at++) {
       const id = ids[at], field = fields[at], value = values[at], isGiven = gives(index.number, id, field, value, group, members[at]);
       found.push(!isGiven ? null : index.isMap ? { id, field, value } : { id, value });
@@ -33,16 +44,18 @@
     return found;
   };
 
-  /** @type {(index: Index, ctx: unknown, group: string, options: unknown) => Promise<unknown>} */
+  /** Like any read, it sees only the writes from before it began. @type {(index: Index, ctx: unknown, group: string, options: unknown) => Promise<unknown>} */
   const page = async (index, ctx, group, options) => {
-    const { number, entries, marks } = index, items = [];
+    const { number, marks } = index, items = [];
     let [after, limit, reverse, low, high] = plan(group, options), last = "";
+    const writes = writesSoFar(ctx);
     // One more than the page shows whether another follows.
-    let batch = Math.min(limit + 1, MAX_BATCH), next = entries.members(ctx, group, { after, limit: batch, reverse });
-    if ((await marks.get(ctx, markOf(number))) % 2 !== 0) throw new Error(`the index "${index.name}" is not built yet: see \`hence indexes\``);
+    let batch = Math.min(limit + 1, MAX_BATCH), next = membersAt(ctx, number, writes, group, { after, limit: batch, reverse });
+    if ((await marks.get(ctx, markOf(number))) % 2 !== 0) notBuilt(ctx, number);
     for (;;) {
       const members = await next, wanted = /** @type {number} */ (limit + 1 - items.length);
-      const found = atHand(ctx, number, group, members, low, high, wanted) ?? await fetchItems(index, ctx, group, members, low, high, wanted);
+      const found =
+        atHand(ctx, number, group, members, low, high, wanted, writes) ?? await fetchItems(index, ctx, group, members, low, high, wanted, writes);
       for (let at = 0; at < found.length; at++) {
         if (found[at] === null) continue;
         if (items.length === limit) return { items, next: cursor(last) };
@@ -51,18 +64,8 @@
       }
       if (found.length < batch) return { items, next: null };
       [after, batch] = [members[batch - 1], Math.min(2 * batch, MAX_BATCH)];
-      next = entries.members(ctx, group, { after, limit: batch, reverse });
+      next = membersAt(ctx, number, writes, group, { after, limit: batch, reverse });
     }
-  };
-
-  /**
-   * Gives a stream what no put has: a record that has gone, or one with a date, which may have been renewed after a reader found it expired.
-   * Without `lines` the stream has never had the record, or already has its deletion.
-   * @type {(stream: Index, ctx: unknown, id: string, lines: string[], isGone: boolean, isDated: boolean) => void}
-   */
-  const noteChange = ({ number, records }, ctx, id, lines, isGone, isDated) => {
-    if (lines.length > 0 && (isGone || isDated)) file(ctx, number, id, "", null);
-    if (isGone) for (const line of lines) records.remove(ctx, id, line);
   };
 
   /** @type {(name: string, shard: number) => Index} */
@@ -73,43 +76,61 @@
     return stream;
   };
 
-  /** Removes the dead entries of one field, or with `null` of any. @type {(index: Index, ctx: unknown, key: Key) => Promise<void>} */
-  const sweepKey = async (index, ctx, [id, field, after]) => {
-    const start = field === null ? undefined : startOf(field);
-    const page = await index.records.members(ctx, id, { after: after ?? start, limit: SWEEP_PAGE });
+  /** Removes the dead entries of one field, or with `null` of any. @type {(index: Index, ctx: unknown, sweep: Sweep, key: Key) => Promise<void>} */
+  const sweepIndex = async (index, ctx, { family, settled, page }, [id, field, after]) => {
+    const isOwn = !settled && !after, limit = Math.min(page ?? PAGE, isOwn ? OWN_PAGE : PAGE), start = field === null ? undefined : startOf(field);
     /** @type {string[]} */
-    const lines = page.filter((/** @type {string} */ line) => line.startsWith(start ?? ""));
-    const parts = lines.map((line) => listed(line, id)), fields = parts.map(([field]) => field);
-    const values = await valuesOf(index, ctx, fields.map(() => id), fields);
-    // This may be the sweep of the key's date, on a snapshot in which the key could still be renewed.
-    const [isEarly, lapse] = dateRead(ctx, index.number, id) ?? [];
-    if (isEarly) return sweepLater(ctx, index.family, [[id, field, after ?? null, index.name]], lapse);
-    if (index.shards) return noteChange(index, ctx, id, lines, values[0] === undefined, lapse !== undefined);
-    parts.forEach(([field, group, member], at) => {
-      if (isLive(index.number, id, field, values[at], group, member)) return;
-      index.entries.remove(ctx, group, member);
+    const lines = (await index.records.members(ctx, id, { after: after ?? start, limit })).filter((/** @type {string} */ it) => it.startsWith(start ?? ""));
+    if (isOwn && lines.length === limit) return sweepBusy(ctx, index.number, [id, field, null, index.name]);
+    const parts = lines.map((line) => listed(line, id)), fields = [...new Set(parts.map(([field]) => field))];
+    const values = await valuesOf(index, ctx, 0, fields.map(() => id), fields);
+    // A record that the function refuses keeps its entries until it is mended. An index with one is not built.
+    const live = new Set(fields.flatMap((field, at) => linesOf(index.number, id, field, values[at]) ?? lines.filter((it) => it.startsWith(startOf(field)))));
+    const dead = [...lines.keys()].filter((at) => !live.has(lines[at]));
+    if (isOwn && live.size > 0 && dead.length > 8 + 2 * live.size) return sweepBusy(ctx, index.number, [id, field, null, index.name]);
+    for (const at of dead) {
+      index.entries.remove(ctx, parts[at][1], parts[at][2]);
       index.records.remove(ctx, id, lines[at]);
-    });
-    if (lines.length === SWEEP_PAGE) sweepLater(ctx, index.family, [[id, field, lines.at(-1), index.name]]);
+    }
+    if (lines.length === limit) sweepLater(ctx, { family, keys: [[id, field, lines.at(-1), index.name]], settled: NOT_A_WRITES, page });
   };
 
-  /** @type {(index: Index, ctx: unknown) => Promise<boolean>} */
-  const isBuilt = async ({ marks, number }, ctx) => (await marks.get(ctx, markOf(number))) % 2 === 0;
+  /**
+   * Gives a stream what no put has: a record that has gone, or one with a date, which may have been renewed after a reader found it expired.
+   * Without a line the stream has never given the record, or already has its deletion.
+   * @type {(stream: Index, ctx: unknown, id: string, state: Promise<{ isGone: boolean, isDated: boolean } | undefined>) => Promise<void>}
+   */
+  const sweepStream = async ({ number, records }, ctx, id, state) => {
+    const [lines, { isGone, isDated } = {}] = await Promise.all([records.members(ctx, id), state]);
+    if (lines.length > 0 && (isGone || isDated)) file(ctx, number, id, "", null);
+    if (isGone) for (const line of lines) records.remove(ctx, id, line);
+  };
 
-  /** Adds the entries of some keys, or of their next fields. Gives the field to go on after, for each that may have more.
-   * @type {(index: Index, ctx: unknown, keys: Unbuilt[]) => Promise<(string | undefined)[]>} */
-  const fileAll = async ({ isMap, source, number }, ctx, keys) => {
+  /** @type {(ofFamily: Index[], ctx: unknown, sweep: Sweep, key: Key) => Promise<unknown>} */
+  const sweepKey = async (ofFamily, ctx, sweep, key) => {
+    const [id, field, after, onlyIndex] = key, chosen = ofFamily.filter((it) => it.name === (onlyIndex ?? it.name));
+    const look = async (/** @type {Index} */ { number }) =>
+      ({ isGone: (await textOf(ctx, number, id)) === undefined, isDated: followDate(ctx, number, id, sweep.follows) });
+    const state = chosen.length > 0 && field === null && !after ? look(chosen[0]) : Promise.resolve(undefined);
+    return Promise.all([state, ...chosen.map((it) => (it.shards ? sweepStream(it, ctx, id, state) : sweepIndex(it, ctx, sweep, key)))]);
+  };
+
+  /** Adds the entries of some keys, or of up to `limit` more fields of each. Gives the fields that each has had.
+   * @type {(index: Index, ctx: unknown, keys: Unbuilt[], limit: number) => Promise<string[][]>} */
+  const fileAll = async ({ isMap, source, number, shards }, ctx, keys, limit) => {
     if (!isMap) {
-      const values = await source.getMany(ctx, keys.map(([id]) => id));
-      for (let at = 0; at < keys.length; at++) file(ctx, number, keys[at][0], "", values[at]);
-      return [];
+      const values = await (shards ? Promise.all(keys.map(([id]) => textOf(ctx, number, id))) : source.getMany(ctx, keys.map(([id]) => id)));
+      return keys.map(([id, hasLines], at) => {
+        // A stream then has its deletions as soon as it is built.
+        file(ctx, number, id, "", shards && hasLines ? null : values[at]);
+        return values[at] === undefined ? [] : [""];
+      });
     }
-    const limit = Math.ceil(BUILD_FIELDS / keys.length);
     return Promise.all(keys.map(async ([id, , after]) => {
       /** @type {[string, unknown][]} */
       const found = await source.entries(ctx, id, { after, limit });
       for (const [field, value] of found) file(ctx, number, id, field, value);
-      return found[limit - 1]?.[0];
+      return found.map(([field]) => field);
     }));
   };
 
@@ -119,45 +140,63 @@
       indexes.push(index);
       return { page: (/** @type {unknown} */ ctx, /** @type {string} */ group, /** @type {unknown} */ options) => page(index, ctx, group, options) };
     },
-    /**
-     * A call of a build may have read a record before the write that is being swept, and add its entries after this sweep. It is fenced, so
-     * one more sweep finds those, on a snapshot that has reached `settled`.
-     * @type {(ctx: any, args: { family: string, keys: Key[], settled?: number }) => Promise<void>}
-     */
-    sweep: async (ctx, { family, keys, settled }) => {
-      const snapshot = snapshotOf(ctx) / 1000, ofFamily = indexes.filter((index) => index.family === family);
-      if (settled && snapshot < settled) return sweepLater(ctx, family, keys, ctx.now() + 1000, settled);
-      const sweepIndex = (/** @type {Index} */ index) => keys.filter((key) => (key[3] ?? index.name) === index.name).map((key) => sweepKey(index, ctx, key));
-      const [built] = await Promise.all([Promise.all(ofFamily.map((index) => isBuilt(index, ctx))), ...ofFamily.flatMap(sweepIndex)]);
-      const fence = Math.ceil(snapshot) + BUILD_FENCE_MS;
-      if (!settled && built.includes(false)) sweepLater(ctx, family, keys, fence + 1000, fence);
+    /** @type {(ctx: unknown, sweep: Sweep) => Promise<void>} */
+    sweep: async (ctx, sweep) => {
+      const snapshot = snapshotOf(ctx) / 1000, ofFamily = indexes.filter((index) => index.family === sweep.family);
+      if (snapshot < (sweep.settled ?? 0)) return sweepLater(ctx, sweep);
+      // A build's call at level 1 may add entries with no sweep of its own. It is fenced, so one more sweep finds them.
+      const racing = !sweep.settled && mayRaceBuilds(ctx) ? ofFamily : [];
+      const [built] = await Promise.all([Promise.all(racing.map((it) => isBuilt(it, ctx))), ...sweep.keys.map((key) => sweepKey(ofFamily, ctx, sweep, key))]);
+      if (built.includes(false)) sweepLater(ctx, { ...sweep, settled: Math.ceil(snapshot) + OLD_BUILD_FENCE_MS });
     },
-    /** @type {(ctx: unknown, args: { name: string, shard: number, after: string | null, limit: number }) => Promise<unknown>} */
+    /**
+     * Gives JSON. It passes over a record that the stream's build has yet to give a line, as its deletion would not follow it.
+     * @type {(ctx: unknown, args: { name: string, shard: number, after: string | null, limit: number }) => Promise<string>}
+     */
     read: async (ctx, { name, shard, after, limit }) => {
-      const { entries, source, shards } = streamOf(name, shard);
-      const members = await entries.members(ctx, String(shard), { after, limit }), [ids] = within(members);
-      /** @type {unknown[]} */
-      const values = await source.getMany(ctx, ids);
-      return { items: values.map((value, at) => ({ id: ids[at], value })), version: snapshotOf(ctx), members, shards };
+      const stream = streamOf(name, shard), { number, entries, records, shards } = stream, built = isBuilt(stream, ctx);
+      const items = /** @type {string[]} */ ([]), members = /** @type {string[]} */ ([]);
+      for (let characters = 0, hasMore = true; hasMore && members.length < limit; ) {
+        const wanted = limit - members.length, found = await entries.members(ctx, String(shard), { after, limit: wanted });
+        /** @type {string[]} */
+        const ids = within(found)[0];
+        const texts = await Promise.all(ids.map((id) => textOf(ctx, number, id)));
+        const lines = (await built) ? null : await Promise.all(ids.map((id) => records.members(ctx, id)));
+        texts.forEach((text, at) => {
+          if (text !== undefined && lines?.[at].length === 0) return;
+          characters += text?.length ?? 0;
+          if (characters > MAX_BATCH_CHARACTERS && items.length > 0) throw new RangeError("the batch is too large: give a lower limit");
+          items.push(`{"id":${JSON.stringify(ids[at])}${text === undefined ? "" : `,"value":${text}`}}`);
+          members.push(found[at]);
+        });
+        [after, hasMore] = [found.at(-1), found.length === wanted];
+      }
+      return `{"items":[${items.join()}],"version":${snapshotOf(ctx)},"members":${JSON.stringify(members)},"shards":${shards}}`;
     },
     /** It must be sent with just the token that `read` gave. @type {(ctx: unknown, args: { name: string, shard: number, members: string[] }) => void} */
     done: (ctx, { name, shard, members }) => {
       const { entries } = streamOf(name, shard);
       for (const member of members) entries.remove(ctx, String(shard), member, { onlySeen: true });
     },
-    /** Gives the keys that are left to do. @type {(ctx: unknown, args: { name: string, keys: Unbuilt[] }) => Promise<Unbuilt[]>} */
-    build: async (ctx, { name, keys }) => {
+    /**
+     * Gives the keys that are left to do. Each record that it adds has a sweep, since a write that it has not seen may have been swept already.
+     * @type {(ctx: unknown, args: { name: string, keys: Unbuilt[], fields?: number }) => Promise<Unbuilt[]>}
+     */
+    build: async (ctx, { name, keys, fields = BUILD_FIELDS }) => {
       const index = indexes.find((it) => it.name === name);
       if (!index) throw new Error(`the app no longer has an index "${name}"`);
-      const [ends, isOvertaken] = await Promise.all([fileAll(index, ctx, keys), isBuilt(index, ctx)]);
-      const left = /** @type {Unbuilt[]} */ ([]), stale = [];
-      for (let at = 0; at < keys.length; at++) {
-        const [id, hasLines] = keys[at], after = ends[at], date = dateRead(ctx, index.number, id);
-        if (after !== undefined) left.push([id, hasLines, after]);
-        else if (hasLines || isOvertaken) stale.push([id, null]);
-        if (after === undefined && date) sweepLater(ctx, index.family, [[id, null]], date[1]);
+      const limit = Math.ceil(fields / keys.length), filed = await fileAll(index, ctx, keys, limit);
+      const left = /** @type {Unbuilt[]} */ ([]), swept = /** @type {Key[]} */ ([]);
+      keys.forEach(([id, hasLines, after], at) => {
+        const isFirst = after === null, isLast = !index.isMap || filed[at].length < limit, isWhole = isFirst && isLast;
+        if (!isLast) left.push([id, hasLines, filed[at][limit - 1]]);
+        if (isFirst) followDate(ctx, index.number, id, 0);
+        if ((isFirst && hasLines) || (isWhole && filed[at].length > 0)) swept.push([id, null, null, name]);
+        else if (!isWhole) for (const field of filed[at]) swept.push([id, field, null, name]);
+      });
+      for (let at = 0; at < swept.length; at += KEYS_A_SWEEP) {
+        sweepLater(ctx, { family: index.family, keys: swept.slice(at, at + KEYS_A_SWEEP), settled: NOT_A_WRITES });
       }
-      for (let at = 0; at < stale.length; at += KEYS_A_SWEEP) sweepLater(ctx, index.family, stale.slice(at, at + KEYS_A_SWEEP), undefined, NO_RACE);
       return left;
     },
   };

@@ -1,25 +1,30 @@
 //! `index` and `changes`, and what they add to a put. [`hence_wire::index`] has the design, and `index.js` the parts that wait for reads.
 
 mod at_hand;
+mod definition;
 mod entries;
 mod order;
 mod page;
+mod reads;
+mod upkeep;
 
 use std::rc::Rc;
 
-use hence_jobs::{Hidden, MAX_ARGUMENT_BYTES};
-use hence_lattice::{Family, Kind, MAX_LATENESS, Op, Tag, Text, Write};
+use hence_lattice::{Family, Kind, Op, Text, Write};
 use hence_wire::auth::Access;
 use hence_wire::index::{self as names, BUILD, FINISH_CHANGES, MARKS, READ_CHANGES, SWEEP};
-use hence_wire::map::{Declaration, Function, Manifest};
+use hence_wire::map::Function;
 
+use super::Native;
 use super::check::{self, must_be};
 use super::declare::{self, Declared};
 use super::web::{Arguments, Method};
-use super::{Native, context};
 use crate::CallId;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, ErrorKind, Js, Ref, Template};
+pub(super) use definition::add_to;
+pub use definition::compare_with_deploy;
+pub use entries::StreamEntry;
 use entries::{Entry, Record};
 
 const MAX_INDEXES_A_FAMILY: usize = 32;
@@ -27,21 +32,27 @@ const MAX_NAME_BYTES: usize = 200;
 
 const MAX_SHARDS: u64 = 1024;
 
-const NATIVES: [(&str, Method); 13] = [
+const NATIVES: [(&str, Method); 20] = [
     ("snapshotOf", snapshot_of),
     ("markOf", mark_of),
+    ("notBuilt", not_built),
+    ("writesSoFar", reads::writes_so_far),
+    ("membersAt", reads::members),
+    ("valuesAt", reads::values),
+    ("textOf", reads::text),
     ("plan", page::plan),
     ("within", page::within),
     ("atHand", at_hand::items),
     ("cursor", page::cursor),
     ("gives", |it| gives(it).map(Js::boolean)),
-    // A record that the function refuses keeps its entries until it is mended. An index with one is not built.
-    ("isLive", |it| Ok(Js::boolean(gives(it).map_err(|thrown| it.engine.vm.catch(thrown)).unwrap_or(true)))),
+    ("linesOf", lines_of),
     ("file", file),
     ("listed", listed),
     ("startOf", start_of),
-    ("dateRead", date_read),
-    ("sweepLater", sweep_later),
+    ("sweepLater", upkeep::sweep_later),
+    ("sweepBusy", upkeep::sweep_busy),
+    ("followDate", upkeep::follow_date),
+    ("mayRaceBuilds", upkeep::may_race_builds),
 ];
 
 pub struct Index {
@@ -183,54 +194,6 @@ fn load(engine: &Engine, source: &str, natives: &[(&'static str, Method)]) -> At
     vm.call(vm.run_script("hence?index", source)?.get(), Ref::UNDEFINED, &[natives.get()])
 }
 
-fn define(engine: &Engine, index: &Index) -> Attempt<names::Index> {
-    let vm = &engine.vm;
-    let text = match &index.listing {
-        Listing::Changes(shards) => format!("changes in {shards} shards"),
-        Listing::Function(function) => {
-            let describe = load(
-                engine,
-                include_str!("definition.js"),
-                &[("captured", |it| it.engine.vm.captured(it.get(0)))],
-            )?;
-            vm.display(vm.call(describe.get(), Ref::UNDEFINED, &[function.get()])?.get())?
-        }
-    };
-    let hash = hence_jobs::hash(&[index.source_name.as_bytes(), &[index.is_map().into()], text.as_bytes()]);
-    // JSON keeps so many bits exactly.
-    Ok(names::Index { family: index.source_name.clone(), definition: hash as u64 >> 11 })
-}
-
-/// Adds the indexes to a deploy's manifest, once the top level has run.
-pub(super) fn add_to(engine: &Engine, manifest: &mut Manifest) -> Attempt<()> {
-    let all = engine.declarations.borrow().indexes.all.clone();
-    for index in all {
-        manifest.indexes.insert(index.name.clone(), define(engine, &index)?);
-        if let Listing::Changes(shards) = index.listing {
-            manifest
-                .families
-                .insert(names::family_of_shards(&index.name, shards), Declaration::of(Kind::Max));
-        }
-        manifest.families.extend([Hidden::Jobs, Hidden::Failed].map(Hidden::declaration));
-    }
-    Ok(())
-}
-
-/// Notes the deployed indexes that this engine cannot keep. Only a top level that has used chance can have any.
-pub fn compare_with_deploy(engine: &Engine) -> Attempt<()> {
-    let Some(manifest) = engine.app.manifest.get() else { return Ok(()) };
-    let all = engine.declarations.borrow().indexes.all.clone();
-    for (name, deployed) in &manifest.indexes {
-        let own = all.iter().find(|it| it.name == name).map(|it| define(engine, it)).transpose()?;
-        if own.as_ref() != Some(deployed) {
-            let Declaration { kind, .. } = manifest.families[&deployed.family];
-            let family = Family::new(&engine.app.name, &deployed.family, kind);
-            engine.declarations.borrow_mut().indexes.astray.push((name.clone(), family));
-        }
-    }
-    Ok(())
-}
-
 /// Those on a family, unless this engine cannot keep them all.
 fn indexes_of(engine: &Engine, family: Family) -> Attempt<Vec<Rc<Index>>> {
     let Indexes { all, astray, .. } = &engine.declarations.borrow().indexes;
@@ -261,15 +224,15 @@ pub(super) fn before_write(engine: &Engine, call: CallId, write: &Write) -> Atte
     if indexes.is_empty() {
         return Ok(());
     }
-    // A stream has no function to show the value to.
-    let value = if indexes.iter().all(|it| matches!(it.listing, Listing::Changes(_))) {
+    let is_only_streamed = indexes.iter().all(|it| matches!(it.listing, Listing::Changes(_)));
+    if !engine.declarations.borrow().retirable.contains(&indexes[0].source_name) {
         engine.with_host(|host| {
-            host.note_only_streamed(call, write.family);
-            Ok(Js::NULL)
-        })?
-    } else {
-        engine.codec.decode_frozen(&engine.vm, json)?
-    };
+            host.note_never_retired(call, write.family, is_only_streamed);
+            Ok(())
+        })?;
+    }
+    // A stream has no function to show the value to.
+    let value = if is_only_streamed { Js::NULL } else { engine.codec.decode_frozen(&engine.vm, json)? };
     let record = Record { id: &write.ids[0], field, value: value.get() };
     let found =
         indexes.iter().map(|index| entries::of(engine, index, &record)).collect::<Attempt<Vec<_>>>()?;
@@ -294,6 +257,33 @@ fn mark_of(arguments: &Arguments) -> Attempt<Js> {
     let (engine, index) = (arguments.engine, index_at(arguments, 0)?);
     let deployed = engine.app.manifest.get().and_then(|it| it.indexes.get(&index.name));
     engine.vm.string(&names::mark_id(&index.name, deployed.ok_or_else(|| astray_error(engine, &index.name))?))
+}
+
+/// Takes a `ctx` and an index, and throws. Unless the function does without the page, its request is refused and tried again.
+fn not_built(arguments: &Arguments) -> Attempt<Js> {
+    let (engine, index) = (arguments.engine, index_at(arguments, 1)?);
+    let call = engine.call_of(arguments.get(0))?;
+    engine.memo.depend_on_chance();
+    engine.with_host(|host| {
+        host.note_unbuilt_index(call);
+        Err(engine
+            .vm
+            .throw_error(&format!("the index {:?} is not built yet: see `hence indexes`", index.name)))
+    })
+}
+
+/// Takes an index, an id, a field and their value. Gives the record's live lines, or `null` if the function refuses it.
+fn lines_of(arguments: &Arguments) -> Attempt<Js> {
+    let (engine, vm, index) = (arguments.engine, &arguments.engine.vm, index_at(arguments, 0)?);
+    let (id, field) = (arguments.text(1)?, arguments.text(2)?);
+    match entries::of(engine, &index, &Record { id: &id, field: &field, value: arguments.get(3) }) {
+        Ok(found) => vm.array_of(found.iter().map(|entry| vm.string(&entry.line(&field)))),
+        Err(thrown) if vm.has_broken_limit() => Err(thrown),
+        Err(thrown) => {
+            vm.catch(thrown);
+            Ok(Js::NULL)
+        }
+    }
 }
 
 /// Takes an index, an id, a field, their value, an `in` and a member.
@@ -339,29 +329,4 @@ fn start_of(arguments: &Arguments) -> Attempt<Js> {
     let mut start = String::new();
     order::push_text(&mut start, &arguments.text(0)?);
     arguments.engine.vm.string(&start[..start.floor_char_boundary(hence_lattice::MAX_NAME_BYTES)])
-}
-
-/// Takes a `ctx`, an index and an id that has been read. If its date can still be changed, gives whether only the snapshot
-/// has yet to pass the end of that time, and when it will have.
-fn date_read(arguments: &Arguments) -> Attempt<Js> {
-    let (engine, key) = (arguments.engine, Tag::of(index_at(arguments, 1)?.source, &arguments.text(2)?));
-    let call = engine.call_of(arguments.get(0))?;
-    let (date, now) = engine.with_host(|host| Ok((host.date_read(call, key), host.now(call))))?;
-    let Some(date) = date else { return Ok(Js::UNDEFINED) };
-    let lapse = (date + MAX_LATENESS).as_millis();
-    engine.vm.array_of([Js::boolean(lapse <= now), Js::number((lapse.max(now) + 1000) as f64)].map(Ok))
-}
-
-/// Takes a `ctx`, a family's name, keys, and perhaps a date and the sweep's `settled`.
-fn sweep_later(arguments: &Arguments) -> Attempt<Js> {
-    let (engine, vm) = (arguments.engine, &arguments.engine.vm);
-    let (call, at) = (engine.call_of(arguments.get(0))?, arguments.get(3).as_number().map(|it| it as u64));
-    let keys = context::encode_arguments(engine, "a sweep", arguments.get(2), 4 * MAX_ARGUMENT_BYTES)?;
-    let (family, settled) =
-        (serde_json::Value::from(arguments.text(1)?), arguments.get(4).as_number().unwrap_or(0.0));
-    let task = format!(r#"{{"family":{family},"keys":{},"settled":{settled}}}"#, &*keys);
-    engine.with_host(|host| {
-        host.schedule(call, SWEEP, task.as_str().into(), at).map_err(|why| vm.throw_error(&why))
-    })?;
-    Ok(Js::UNDEFINED)
 }

@@ -1,0 +1,138 @@
+//! Carries a stream's deletions through an export and an import.
+//!
+//! An import builds a stream again from the records that it brings. But the stream's receiver may have others: those whose deletions had
+//! yet to be read, and those that expire before that build. So an export lists their ids, in lines that begin as its headers do.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write as _};
+use std::path::Path;
+
+use anyhow::Result;
+use hence_lattice::{Family, Kind, Op, Text, Write};
+use hence_runtime::StreamEntry;
+use hence_wire::index::{families_of, shards_in};
+use hence_wire::map::Manifest;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{Cluster, app_named};
+use crate::commands::lost::append;
+
+const IDS_A_LINE: usize = 1000;
+
+/// Some ids of one stream.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Ids {
+    name: Text,
+    /// The export has no value for these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    gone: Vec<Text>,
+    /// It has one for these, with a date.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    dated: Vec<Text>,
+}
+
+/// The names of an app's streams, each with its number of shards.
+fn streams_in(manifest: &Manifest) -> impl Iterator<Item = (&str, u64)> {
+    manifest.families.keys().filter_map(|family| shards_in(family))
+}
+
+/// The families that [`write`] needs the lines of, beside the app's own.
+pub fn families(manifest: &Manifest, namespace: &str) -> BTreeMap<Family, Text> {
+    let names = streams_in(manifest).flat_map(|(stream, _)| families_of(stream));
+    names.map(|name| (Family::new(namespace, &name, Kind::Set), name)).collect()
+}
+
+/// Adds a file to an `export` with this `date`, if it needs one. `hidden` is a folder with the lines of the streams' [`families`].
+pub fn write(manifest: &Manifest, hidden: &Path, export: &Path, date: u64) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Set {
+        family: Text,
+        id: Text,
+        value: Vec<String>,
+    }
+    #[derive(Deserialize)]
+    struct Record {
+        family: Text,
+        id: Text,
+        expires: Option<u64>,
+        #[serde(default, deserialize_with = "is_present")]
+        value: bool,
+    }
+    fn is_present<'de, D: serde::Deserializer<'de>>(value: D) -> Result<bool, D::Error> {
+        IgnoredAny::deserialize(value).map(|_| true)
+    }
+
+    let mut lines = Vec::new();
+    for (stream, _) in streams_in(manifest) {
+        let ([entries, records], source) = (families_of(stream), &manifest.indexes[stream].family);
+        let (mut gone, mut dated) = (BTreeSet::new(), Vec::new());
+        read_lines(hidden, |Set { family, id, value }| {
+            if family == entries {
+                gone.extend(value.iter().filter_map(|it| StreamEntry::id_of(it)).map(Text::from));
+            } else if family == records {
+                gone.insert(id);
+            }
+        })?;
+        read_lines(export, |Record { family, id, expires, value }| {
+            if family == *source && value && gone.remove(&id) && expires.is_some() {
+                dated.push(id);
+            }
+        })?;
+        let of = || Ids { name: stream.into(), ..Ids::default() };
+        lines.extend(Vec::from_iter(gone).chunks(IDS_A_LINE).map(|ids| Ids { gone: ids.into(), ..of() }));
+        lines.extend(dated.chunks(IDS_A_LINE).map(|ids| Ids { dated: ids.into(), ..of() }));
+    }
+    if lines.is_empty() {
+        return Ok(());
+    }
+    let mut file = BufWriter::new(File::create_new(export.join("streams.jsonl"))?);
+    for ids in lines {
+        writeln!(file, r#"{{"exported":{date},"stream":{}}}"#, serde_json::to_string(&ids)?)?;
+    }
+    Ok(file.into_inner()?.sync_all()?)
+}
+
+/// Shows `take` each key's line in the files of a folder.
+fn read_lines<T: DeserializeOwned>(folder: &Path, mut take: impl FnMut(T)) -> Result<()> {
+    for entry in folder.read_dir()? {
+        let path = Some(entry?.path()).filter(|path| path.is_file());
+        for line in path.map(File::open).transpose()?.into_iter().flat_map(|it| BufReader::new(it).lines()) {
+            let line = line?;
+            if line.starts_with(r#"{"family""#) {
+                take(serde_json::from_str(&line)?);
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Ids {
+    /// Gives an id that is gone its entry. One with a date gets a line, by which the import's build finds it if it has expired by then.
+    pub fn save(&self, cluster: &Cluster, app: &str) -> Result<()> {
+        let status = cluster.status()?;
+        let Some((_, shards)) =
+            streams_in(&app_named(&status.map, app)?.manifest).find(|it| it.0 == self.name)
+        else {
+            eprintln!("{app} has no stream {}, so its waiting deletions are left out", self.name);
+            return Ok(());
+        };
+        let [entries, records] =
+            families_of(&self.name).map(|it| Family::new(status.map.namespace(app), &it, Kind::Set));
+        let insert = |family, id: &str, member: String| Write {
+            family,
+            op: Op::Insert(member.into()),
+            ids: [id.into()].into(),
+        };
+        let gone = self
+            .gone
+            .iter()
+            .filter_map(|id| StreamEntry::of(id, shards))
+            .map(|it| insert(entries, &it.shard, it.member));
+        let dated =
+            self.dated.iter().filter_map(|id| Some(insert(records, id, StreamEntry::of(id, shards)?.line)));
+        append(cluster, 0, gone.chain(dated).collect(), status.frontier).map(drop)
+    }
+}

@@ -1,0 +1,11 @@
+# A changed index counted as built
+
+**How it showed.** An independent test changed a limit that lay in a `WeakMap`, in a file that is required at a call, or in a method on `String.prototype`. The deploy built nothing, and pages lacked older records.
+
+**Cause.** The walk that defines an index saw only properties and closures.
+
+**Fix.** It also takes a weak collection's entries for the keys that it has reached, boxed values, the code of modules that the function could run, and whatever the app has added to built-in objects under a name that the code mentions. An index that reaches none of those keeps its hash. Mixing in the whole bundle was the other choice, but would build such an index in every deploy.
+
+**Test.** `an_index_is_built_again_wherever_its_constant_hides…` in `crates/hence/tests/end_to_end/index_builds.rs`.
+
+**Cost.** About 7 ms in a deploy, and in each start of an engine whose top level has used chance. Such an index is built once more by its next deploy. If its top level also uses chance, executors of 424dc34a refuse its puts, so do not deploy it in the middle of an upgrade.
