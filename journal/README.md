@@ -28,6 +28,7 @@ Begin with the first two.
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 | [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
 | [naming-a-routes-receipt](naming-a-routes-receipt.md) | A first move that no deploy can hide, and keys that strangers can guess |
+| [what-a-key-cannot-promise](what-a-key-cannot-promise.md) | Keys with no date, copied calls, and strangers who share a user's address |
 | [indexes](indexes.md) | Entries that are a superset, pages that are exact, and knowing when an index is whole |
 | [react-hooks](react-hooks.md) | Knowing which results hold an optimistic write, and paging with no gaps |
 | [checking-four-features](checking-four-features.md) | How `hence-check` judges retired keys, ordered ids, gained guards and streams, and that it notices when each is broken |

@@ -20,7 +20,7 @@ These were compared by reasoning. Only the last was built.
 | Refuse a deploy that renames a parameter or changes `access` | It would block a security fix, and do nothing for a new pattern that captures an old URL |
 | Begin every route under no guard, with the caller in the fingerprint | One round for most requests. But two users with one UUID, or two values of a guard, would get 409 |
 | New names throughout, after a question for the old one | A try that is under way as the upgrade is finalised could be saved after its retry had asked |
-| The last option, but with no first move for an unguarded route | Saves a round. It needs the move and the outcome in one ledger, each as a mark of the other, and marks are not checked within a batch |
+| The last option, but with no first move for an unguarded route | Saves a round. It needs the move and the outcome in one ledger, each as a mark of the other |
 | **A first move, named by what the client sent, that leads to the name a call would have** | Chosen. Old and new attempts end at one receipt, so the ledger orders them |
 
 The first move records the two things that a deploy decides: the guard, and whether the request is its sender's or a stranger's. It is named by the
@@ -57,6 +57,11 @@ An unguarded request also keeps two receipts in place of one. Calls, and routes'
 
 Once, on real processes: 424dc34a took requests of each kind, then one serving node was upgraded, then all. The cluster went back, forward again, and was finalised.
 Deploys then changed a computed guard's value and removed two paths. Each of 420 requests was retried at every gateway after each later step, and always got its first response.
+
+`hence-check` now retries one route's requests through its faults and deploys. Against 424dc34a, 27 of its 192 checks of that failed in one run.
+
+An independent test then found three bugs in this change: [a refusal beside a success](bugs/copies-get-a-refusal-and-a-success.md),
+[a guard that was gained before an import](bugs/gained-guard-retry-after-import.md), and [patterns that the old build cannot load](bugs/head-and-catch-all-routes.md).
 
 ## What is left
 

@@ -11,3 +11,6 @@
 **Tests.** `a_key_stays_used_though_its_mutation_has_gained_a_guard`.
 
 **What it cost.** For a receipt's life after an import, a key that an unguarded mutation had used gets 410 at a guarded one too.
+
+**A second form,** which an independent test of that fix found: a route that had gained `"$user"` was applied again, if its first try was at level 1. A route's first move has marks of its own, and
+lacked these. It now has both (`a_guarded_route_looks_for_the_imported_mark…`).

@@ -11,3 +11,6 @@
 **Tests.** `the_closest_pattern_wins_among_catch_alls_and_between_head_and_get`.
 
 **What it cost.** Nothing.
+
+**The fix broke a roll,** as an independent test found. Such a pair could be deployed before the upgrade was finalised, and a node of 424dc34a then could not load the app.
+`hence deploy` now refuses it at level 1 (`a_cluster_of_424dc34a_opens_whole_before_and_after_it_is_finalised`).

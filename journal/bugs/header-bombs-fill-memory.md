@@ -21,5 +21,5 @@ Three such bursts on a local cluster lost 216, 135 and 153 calls before that cha
 
 An independent test attacked that last fix on real processes.
 
-**Visitors still push each other out.** One that has sent 64 KB counts as 4 MiB for as long as it stays. A tighter bound was worked out, and not built: the compression table's 128 entries may each keep a buffer alive,
+**Visitors still pushed each other out,** until [that memory was measured](visitors-push-each-other-out.md). One that has sent 64 KB counts as 4 MiB for as long as it stays. A tighter bound was worked out, and not built: the compression table's 128 entries may each keep a buffer alive,
 so a connection that lasts would still count as 2 MiB. Closing idle ones first does not help those that watch. It needs the crate to say what it holds, or an allocator that counts for each connection.

@@ -107,22 +107,30 @@ fn fingerprint(secret: &[u8], Job { root, .. }: &Job) -> u64 {
 
 /// See [`Attempt::marks`](hence_wire::message::append::Attempt::marks).
 pub fn marks(namespace: &str, key: &IdempotencyKey, job: &Job) -> Vec<u128> {
-    let IdempotencyKey::Client { key, former, salt, .. } = key else { return Vec::new() };
-    let has_salted_name = salt.is_some() && is_named_by_arguments(job);
-    // As an earlier release has named it, and as a restore or an export does.
-    let names = |namespace: &str| {
-        [name(namespace, key, job)]
-            .into_iter()
-            .chain(has_salted_name.then(|| salted_name(namespace, key, 0, job)))
-    };
+    let has_salted_name =
+        matches!(key, IdempotencyKey::Client { salt: Some(_), .. }) && is_named_by_arguments(job);
+    let own = has_salted_name.then(|| names_without_salt(namespace, key, job));
+    own.into_iter().flatten().chain(imported_marks(namespace, key, job)).collect()
+}
+
+/// Those of its marks that an import may have left. They are in every ledger.
+pub fn imported_marks(namespace: &str, client: &IdempotencyKey, job: &Job) -> Vec<u128> {
+    let IdempotencyKey::Client { key, former, .. } = client else { return Vec::new() };
     // An export does not say which mutations had gained their guards, and so began under none.
     let unguarded = |namespace: &str| {
         (job.moves.count == 0 && job.scope.guard.is_some())
             .then(|| first_name(namespace, None, key, job.scope.caller.scope()))
     };
-    let imported = former.iter().flat_map(|former| names(former).chain(unguarded(former)));
-    let imported = imported.map(|name| Claim::mark(namespace, name));
-    has_salted_name.then(|| names(namespace)).into_iter().flatten().chain(imported).collect()
+    let names =
+        former.iter().flat_map(|it| names_without_salt(it, client, job).into_iter().chain(unguarded(it)));
+    names.map(|name| Claim::mark(namespace, name)).collect()
+}
+
+/// Its receipt as an earlier release has named it, and as a restore or an export does.
+fn names_without_salt(namespace: &str, key: &IdempotencyKey, job: &Job) -> Vec<u128> {
+    let IdempotencyKey::Client { key, salt, .. } = key else { return Vec::new() };
+    let salted = (salt.is_some() && is_named_by_arguments(job)).then(|| salted_name(namespace, key, 0, job));
+    [name(namespace, key, job)].into_iter().chain(salted).collect()
 }
 
 fn unkeyed_fingerprint(function: &str, arguments: &str) -> u64 {

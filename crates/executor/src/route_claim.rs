@@ -153,6 +153,7 @@ impl<'a> RouteClaim<'a> {
         if self.is_first() {
             // A restored cluster has other salts, and must find the same ledger.
             attempt.guard = Some(self.stem(namespace));
+            attempt.marks.extend(claim::imported_marks(namespace, &self.key_at_level_1(), self.job));
         }
     }
 

@@ -18,9 +18,10 @@ pub enum Departure {
     Finishing {
         until: Moment,
     },
-    /// It has given its lease back.
+    /// It has given its lease back. Clients that are still taking their answers put `until` off, up to the `limit`.
     Lingering {
         until: Moment,
+        limit: Moment,
     },
     Gone,
 }
@@ -30,6 +31,13 @@ impl Departure {
         matches!(self, Departure::Staying | Departure::Announced { .. })
     }
 
+    /// Notes that some answer has yet to reach its client.
+    pub fn wait_for_clients(&mut self, now: Moment) {
+        if let Departure::Lingering { until, limit } = self {
+            *until = (now + LINGER).min(*limit);
+        }
+    }
+
     /// The next stage, if this one is over.
     pub fn next(self, is_idle: bool, request_limit: Duration, now: Moment) -> Option<Departure> {
         match self {
@@ -37,9 +45,9 @@ impl Departure {
                 Some(Departure::Finishing { until: now + request_limit })
             }
             Departure::Finishing { until } if is_idle || now >= until => {
-                Some(Departure::Lingering { until: now + LINGER })
+                Some(Departure::Lingering { until: now + LINGER, limit: until.max(now + LINGER) })
             }
-            Departure::Lingering { until } if now >= until => Some(Departure::Gone),
+            Departure::Lingering { until, .. } if now >= until => Some(Departure::Gone),
             _ => None,
         }
     }
@@ -49,7 +57,7 @@ impl Departure {
             Departure::Staying | Departure::Gone => Moment::NEVER,
             Departure::Announced { until }
             | Departure::Finishing { until }
-            | Departure::Lingering { until } => until,
+            | Departure::Lingering { until, .. } => until,
         }
     }
 }

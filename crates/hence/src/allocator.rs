@@ -27,6 +27,19 @@ struct Stack {
 thread_local! {
     static STACKS: [Stack; CLASSES] =
         const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
+    /// The bytes that this thread has taken from mimalloc, less those that it has given back.
+    static TAKEN: Cell<isize> = const { Cell::new(0) };
+}
+
+#[inline(always)]
+fn note_taken(bytes: isize) {
+    TAKEN.set(TAKEN.get().wrapping_add(bytes));
+}
+
+/// The bytes that the calling thread has allocated less those that it has freed, plus a constant. Its cache keeps no count of
+/// its own for this.
+pub fn in_use_by_this_thread() -> isize {
+    TAKEN.get() + STACKS.with(|stacks| stacks.iter().map(|stack| stack.room.get() as isize).sum::<isize>())
 }
 
 /// Gives the calling thread a cache. It is never freed, so this is for threads that last as long as the process.
@@ -99,12 +112,16 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let kept = Class::of(layout.size(), layout.align()).and_then(Class::pop);
-        // SAFETY: the size is not zero.
-        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(padded(layout)) })
+        kept.unwrap_or_else(|| {
+            note_taken(padded(layout).size() as isize);
+            // SAFETY: the size is not zero.
+            unsafe { MiMalloc.alloc(padded(layout)) }
+        })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        note_taken(padded(layout).size() as isize);
         // SAFETY: the size is not zero.
         unsafe { MiMalloc.alloc_zeroed(padded(layout)) }
     }
@@ -114,6 +131,7 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller gives up a block that was allocated with this layout.
         unsafe {
             if !Class::of(layout.size(), layout.align()).is_some_and(|class| class.push(block)) {
+                note_taken(-(padded(layout).size() as isize));
                 MiMalloc.dealloc(block, padded(layout));
             }
         }
@@ -124,7 +142,10 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller gives up a block that was allocated with this layout, and the new size makes a valid one.
         unsafe {
             match (Class::of(layout.size(), layout.align()), Class::of(size, layout.align())) {
-                (None, None) => MiMalloc.realloc(block, layout, size),
+                (None, None) => {
+                    note_taken(size as isize - layout.size() as isize);
+                    MiMalloc.realloc(block, layout, size)
+                }
                 (old, new) if old == new => block,
                 _ => {
                     let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
@@ -164,6 +185,19 @@ mod tests {
             assert_eq!(next.as_ptr(), second);
         };
         std::thread::spawn(reuse).join().unwrap();
+    }
+
+    #[test]
+    fn a_thread_knows_what_it_has_in_use_whether_or_not_its_cache_served_it() {
+        cache_on_this_thread();
+        let before = in_use_by_this_thread();
+        for size in [64, 64, 4096, 1 << 20] {
+            let mut block = std::hint::black_box(Vec::<u8>::with_capacity(size));
+            assert_eq!(in_use_by_this_thread() - before, size as isize);
+            block.reserve_exact(2 * size);
+            assert_eq!(in_use_by_this_thread() - before, 2 * size as isize);
+        }
+        assert_eq!(in_use_by_this_thread(), before);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::{IpAddr, Shutdown, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use socket2::{Socket, TcpKeepalive};
@@ -164,9 +165,12 @@ impl Stream {
         self.outgoing.capacity()
     }
 
-    /// How many bytes have come from the other end.
-    pub fn received(&self) -> usize {
-        self.received
+    /// The backlog, and what the kernel has taken but the other end has not acknowledged.
+    pub fn undelivered_bytes(&self) -> usize {
+        let mut unacknowledged: libc::c_int = 0;
+        // SAFETY: the request writes one integer, and nothing if it fails.
+        unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut unacknowledged) };
+        self.backlog() + unacknowledged as usize
     }
 
     /// The most that TLS may hold: its state, a message that has partly come, and records that have not left.

@@ -66,6 +66,21 @@ impl Routes {
         })
     }
 
+    /// Fails if level 1, which has one router for each method, could not load these functions.
+    pub fn check_for_level_1<'a>(functions: impl Iterator<Item = &'a Text>) -> Result<(), String> {
+        let mut routers = BTreeMap::<&str, matchit::Router<()>>::new();
+        for (method, pattern) in functions.filter_map(|function| parts(function)) {
+            let segments = Vec::from_iter(pattern.split('/').filter_map(spell_for_matchit));
+            routers.entry(method).or_default().insert(segments.join("/"), ()).map_err(|_| {
+                format!(
+                    "the route {method} {pattern} and another have a :name and a *name at the same place, which the \
+                     previous release cannot serve: run `hence upgrade finalise` first"
+                )
+            })?;
+        }
+        Ok(())
+    }
+
     /// The function for a request, and its parameters. From the left, text in a pattern goes before a `:name`, and that before
     /// a `*name`. A GET route answers HEAD too, unless a HEAD route fits as closely.
     pub fn find<'a, 'p>(&'a self, method: &str, path: &'p str) -> Option<matchit::Match<'a, 'p, &'a Text>> {

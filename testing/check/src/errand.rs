@@ -81,8 +81,10 @@ pub enum Errand {
         seen: Vec<String>,
         made: Vec<String>,
     },
-    /// One attempt to punch a ticket, under the ticket's one key, by a mutation that some editions guard.
+    /// One attempt to punch a ticket, under the ticket's one key, by a mutation that some editions guard, or a route that they change.
     Turn {
+        #[serde(default)]
+        is_route: bool,
         ticket: usize,
         sent: Micros,
         ended: Micros,

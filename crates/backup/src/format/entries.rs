@@ -22,12 +22,8 @@ impl Object for Entries {
 
 impl FromIterator<Entry> for Entries {
     fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Entries {
-        let stored = |Entry { record, claim, guard, outcome, barrier }| {
-            // A guard matters only beside writes. The first one of a request that computes its own is a plain hash of its
-            // arguments, against which a reader of the backup could test guesses at a password.
-            let guard = guard.filter(|_| !record.writes.is_empty());
-            (record, Request::new(claim, guard, outcome, barrier))
-        };
+        let stored =
+            |Entry { record, claim, outcome, barrier, .. }| (record, Request::new(claim, outcome, barrier));
         Entries(entries.into_iter().map(stored).collect())
     }
 }
@@ -53,8 +49,8 @@ impl Object for Receipts {
 
 impl FromIterator<Receipt> for Receipts {
     fn from_iter<I: IntoIterator<Item = Receipt>>(receipts: I) -> Receipts {
-        let stored = |Receipt { time, claim, guard, outcome, token, barrier }| {
-            (time, token, Request::new(claim, guard, outcome, barrier))
+        let stored = |Receipt { time, claim, outcome, token, barrier, .. }| {
+            (time, token, Request::new(claim, outcome, barrier))
         };
         Receipts(receipts.into_iter().map(stored).collect())
     }
@@ -76,6 +72,8 @@ struct Request {
     key: [u8; 16],
     fingerprint: [u8; 8],
     age: KeyAge,
+    /// Only earlier releases stored one. It is a plain hash, against which a reader could test guesses at the guard's value, and
+    /// a restored cluster has no use for it: every view there holds all that the backup has.
     guard: Option<[u8; 16]>,
     outcome: Result<Json, String>,
     barrier: bool,
@@ -91,7 +89,7 @@ enum KeyAge {
 }
 
 impl Request {
-    fn new(claim: Claim, guard: Option<u128>, outcome: Outcome, barrier: bool) -> Request {
+    fn new(claim: Claim, outcome: Outcome, barrier: bool) -> Request {
         Request {
             key: claim.key.to_le_bytes(),
             fingerprint: claim.fingerprint.to_le_bytes(),
@@ -101,7 +99,7 @@ impl Request {
                 Issued::After(time) => KeyAge::After(time),
                 Issued::Undated { sent } => KeyAge::Undated(sent),
             },
-            guard: guard.map(u128::to_le_bytes),
+            guard: None,
             outcome: match outcome {
                 Outcome::Returned(json) => Ok(json),
                 Outcome::Threw(message) => Err(message),
@@ -123,5 +121,19 @@ impl Request {
         };
         let outcome = self.outcome.map_or_else(Outcome::Threw, Outcome::Returned);
         (claim, self.guard.map(u128::from_le_bytes), outcome, self.barrier)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_has_no_hash_of_the_guard_that_a_request_wrote_under() {
+        let (claim, outcome) =
+            (Claim { key: 1, fingerprint: 2, issued: Issued::Unknown }, Outcome::Returned("1".into()));
+        let (time, token) = Default::default();
+        let receipt = Receipt { time, claim, guard: Some(3), outcome, token, barrier: false };
+        assert!(Receipts::from_iter([receipt]).unpack().map(|it| (it.claim, it.guard)).eq([(claim, None)]));
     }
 }

@@ -10,7 +10,7 @@ use hence_runtime::Limits;
 use hence_wire::auth::{Caller, User};
 use hence_wire::failure::Failure;
 use hence_wire::level::Since;
-use hence_wire::message::append::{Append, Attempt, Verdict};
+use hence_wire::message::append::{Append, Attempt, Claim, Verdict};
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
@@ -134,4 +134,17 @@ fn a_move_of_level_1_becomes_a_routes_first() {
     let [question, first] = [moved, Verdict::NotNow].map(|verdict| judge(executor, verdict, io));
     assert!(question.only_asks() && !first.only_asks() && first.claim.key != question.claim.key);
     assert_eq!(first.outcome, Failure::strangers_move(7));
+}
+
+#[test]
+fn a_guarded_route_looks_for_the_imported_mark_of_what_level_1_saved_under_no_guard() {
+    for (function, key) in ROUTES.into_iter().flat_map(|function| KEYS.map(|key| (function, key))) {
+        let [_, (_, ada), _] = callers();
+        let unguarded = attempts(request(ROUTES[0], key, ada.clone(), None))[0].claim.key;
+        let mut retry = request(function, key, ada.clone(), Some(route_key(&ada, key)));
+        if let Some(IdempotencyKey::Client { former, .. }) = &mut retry.key {
+            former.push("app".into());
+        }
+        assert!(attempts(retry)[0].marks.contains(&Claim::mark("app", unguarded)), "{function}, {key}");
+    }
 }

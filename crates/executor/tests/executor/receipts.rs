@@ -193,3 +193,13 @@ fn a_mutation_that_writes_nothing_hands_on_its_time() {
     assert!(attempt.writes().is_empty() && attempt.now() > Time::ZERO);
     assert_eq!(reply.unwrap().now, attempt.now());
 }
+
+#[test]
+#[should_panic(expected = "a guess gives the same")]
+fn known_issue_a_receipt_confirms_a_guess_at_a_guards_value_if_its_key_is_guessed_too() {
+    let [saved, guessed] = [1, 2].map(|secret| {
+        let (io, key) = (&mut Outbox::default(), ("redeem", Salts::new(&[secret; 32]).of("redeem")));
+        judge(&mut with_salt(key, "byName", r#"{"name":"4013"}"#, io), saved(), io).claim.key
+    });
+    assert_ne!(saved, guessed, "a guess gives the same name");
+}

@@ -81,6 +81,8 @@ pub struct Calls<'a> {
     pub local: Option<IpAddr>,
     /// Whether the connection [is proven](super::connection::Connection::is_proven).
     pub has_key: bool,
+    /// Present if the connection speaks HTTP/2.
+    pub meter: Option<super::heap::Meter>,
     pub now: Moment,
     /// Since when what the connection reads now may have been waiting in its socket.
     pub waiting_since: Moment,

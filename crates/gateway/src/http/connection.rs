@@ -17,6 +17,7 @@ use crate::Ticket;
 pub const IDLE_LIMIT: Duration = Duration::from_secs(620);
 /// The time for a whole request to arrive, or a whole response to be taken.
 pub const TRANSFER_LIMIT: Duration = Duration::from_secs(30);
+const ONE_PACKET: usize = 1500;
 
 /// What the server needs of a version of HTTP. An error from any method means that the connection is over.
 pub trait Protocol: Send {
@@ -44,6 +45,9 @@ pub trait Protocol: Send {
     /// Whether any of its calls is under way.
     fn has_calls(&self) -> bool;
 
+    /// How many bytes of its responses the client has yet to get.
+    fn undelivered_bytes(&self) -> usize;
+
     fn abandon_calls(&mut self, calls: &mut Calls);
 
     /// When it began to do what it is doing.
@@ -52,7 +56,7 @@ pub trait Protocol: Send {
     /// The memory taken by requests that are partly received and responses that are partly sent.
     fn held_bytes(&self) -> usize;
 
-    /// The most that it may hold besides, which only closing it frees.
+    /// What it is known to hold besides, which only closing it frees.
     fn overhead(&self) -> usize;
 
     /// Frees some of the held bytes, or fails if only closing the connection would.
@@ -69,6 +73,8 @@ pub struct Connection {
     pub peer: Option<IpAddr>,
     /// The address that it has come to, if it is on loopback.
     pub local: Option<IpAddr>,
+    /// All that it holds, as far as that [is measured](super::heap).
+    pub heap: isize,
     /// It has shown an app's key, so it is more than part of a flood.
     pub is_proven: bool,
     /// It is in its worker's queue of strangers.
@@ -82,18 +88,31 @@ impl Connection {
     }
 
     pub fn http2(stream: Stream, unread: Vec<u8>, now: Moment) -> Connection {
-        Connection::new(stream, |stream| Version::Http2(Box::new(Http2::new(stream, unread, now))))
+        let connection =
+            Connection::new(stream, |stream| Version::Http2(Box::new(Http2::new(stream, unread, now))));
+        Connection { heap: connection.held_bytes() as isize, ..connection }
     }
 
     fn new(stream: Stream, version: impl FnOnce(Stream) -> Version) -> Connection {
         let peer = stream.peer_ip();
         let local = peer.filter(IpAddr::is_loopback).and_then(|_| stream.local_ip());
-        Connection { peer, local, version: version(stream), is_proven: false, awaits_turn: false }
+        Connection { peer, local, heap: 0, version: version(stream), is_proven: false, awaits_turn: false }
     }
 
     /// What counts against the limit on memory. A user's overhead does not, as the limit on connections bounds that.
     pub fn held_bytes(&self) -> usize {
-        self.protocol().held_bytes() + if self.is_proven { 0 } else { self.protocol().overhead() }
+        let held = self.protocol().held_bytes();
+        if self.is_proven {
+            held
+        } else {
+            (held + self.protocol().overhead()).max(self.heap.try_into().unwrap_or(0))
+        }
+    }
+
+    /// Whether a response would be cut if the process ended. The kernel goes on sending, but drops what it holds as soon as the
+    /// client says anything more, as one of HTTP/2 does. A steady trickle of refusals does not count.
+    pub fn is_sending(&self) -> bool {
+        self.protocol().undelivered_bytes() > ONE_PACKET
     }
 
     pub fn is_http2(&self) -> bool {

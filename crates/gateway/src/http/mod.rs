@@ -8,6 +8,7 @@
 mod calls;
 mod connection;
 mod handshakes;
+mod heap;
 mod http1;
 mod http2;
 mod listeners;
@@ -23,6 +24,7 @@ mod worker;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -52,6 +54,8 @@ pub struct Http {
     pub window: Duration,
     /// What each of them does first.
     pub prepare_thread: fn(),
+    /// What the allocator knows of the calling thread. Without it, an HTTP/2 connection may hold more than it is charged for.
+    pub heap_in_use: Option<heap::HeapInUse>,
     /// How many its machine has.
     pub cores: u32,
     /// The addresses whose `Hence-Balancer-Clock` is believed.
@@ -107,7 +111,7 @@ impl Server {
             let (inboxes, poller) = (server.inboxes.clone(), driver.as_ref().map_or(poller, Driver::poller));
             let mut worker =
                 Worker::new(inboxes, deliveries, outbox, listener.take(), http.https.clone(), poller)?;
-            worker.proxies = http.proxies.clone();
+            (worker.proxies, worker.heap_in_use) = (http.proxies.clone(), http.heap_in_use);
             server.batches.push(batches);
             match driver {
                 Some(driver) => spawn(number, driver, worker, http.prepare_thread)?,
@@ -196,6 +200,12 @@ impl Machine for Server {
         self.take_requests(io);
         let lags: Duration = self.inboxes.iter().map(|inbox| inbox.lag(io.now())).sum();
         self.gateway.set_http_lag(lags / self.inboxes.len() as u32);
+        if self.gateway.is_leaving() {
+            self.inboxes.iter().for_each(Inbox::announce_departure);
+            if self.inboxes.iter().any(|inbox| inbox.is_sending.load(Relaxed)) {
+                self.gateway.wait_for_clients(io.now());
+            }
+        }
         let deadline = self.gateway.poll(io);
         // Executors can be at work while the responses are written.
         io.flush();
@@ -209,7 +219,6 @@ impl Machine for Server {
 mod tests {
     use std::io::{Read, Write};
     use std::net::TcpStream;
-    use std::sync::atomic::Ordering::Relaxed;
 
     use super::*;
 
@@ -231,6 +240,7 @@ mod tests {
             threads: 3,
             window: Duration::ZERO,
             prepare_thread: || {},
+            heap_in_use: None,
             cores: 1,
             trusted_balancers: Vec::new(),
             proxies: Vec::new(),

@@ -104,10 +104,8 @@ impl Pipe {
         shared.unread_capacity + shared.stream.held_bytes()
     }
 
-    /// Returns how many bytes the crate has taken so far, at most.
-    pub fn taken(&self) -> usize {
-        let shared = self.lock();
-        shared.stream.received().saturating_sub(shared.unread.len())
+    pub fn undelivered_bytes(&self) -> usize {
+        self.lock().stream.undelivered_bytes()
     }
 
     pub fn tls_bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -173,6 +173,9 @@ pub struct Inbox {
     pub http2_connections: AtomicUsize,
     /// What its connections held in buffers, as of its last turn.
     pub held_bytes: AtomicUsize,
+    is_leaving: AtomicBool,
+    /// Whether any answer has yet to reach its client. The worker says so only once the gateway is leaving.
+    pub is_sending: AtomicBool,
     /// By these it tells strangers from users.
     keys: Mutex<Arc<Keys>>,
     /// When it was first given answers that it has not taken, or [`Moment::NEVER`].
@@ -189,11 +192,23 @@ impl Inbox {
                 waker,
                 http2_connections: 0.into(),
                 held_bytes: 0.into(),
+                is_leaving: false.into(),
+                is_sending: true.into(),
                 keys: Mutex::default(),
                 behind_since,
             },
             receiver,
         )
+    }
+
+    pub fn announce_departure(&self) {
+        if !self.is_leaving.swap(true, Relaxed) {
+            self.waker.wake();
+        }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Relaxed)
     }
 
     pub fn keys(&self) -> Arc<Keys> {

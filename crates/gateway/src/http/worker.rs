@@ -19,6 +19,7 @@ use slab::Slab;
 use super::calls::{Calls, SLOT_BITS, slot_of};
 use super::connection::{Connection, Protocol};
 use super::handshakes::HandshakeQueue;
+use super::heap::{HeapInUse, Meter};
 use super::listeners::{self, Listeners};
 use super::places::WaitingPlaces;
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
@@ -35,6 +36,8 @@ const CROWD: usize = 128;
 const STRANGERS_TIME: Duration = Duration::from_millis(1);
 /// It is well under [`hence_wire::message::invoke::UNNOTICED_WAIT`], so an idle worker does not seem to have paused.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// How often it says whether it is still sending, once its gateway is leaving.
+const REPORT_SENDING_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Worker {
     /// Its place among `inboxes`.
@@ -53,12 +56,14 @@ pub struct Worker {
     max_connections: usize,
     places: WaitingPlaces,
     pub proxies: Vec<ipnet::IpNet>,
+    pub heap_in_use: Option<HeapInUse>,
     held_bytes: usize,
     /// Slots with a pipelined request to go on to, or with responses to send together.
     resumable: Vec<usize>,
     /// The same of connections that have shown no key. They take turns at [`STRANGERS_TIME`].
     resumable_strangers: VecDeque<usize>,
     next_check: Moment,
+    next_report: Moment,
     pauses: Pauses,
 }
 
@@ -91,10 +96,12 @@ impl Worker {
             max_connections,
             places: WaitingPlaces::among(max_connections),
             proxies: Vec::new(),
+            heap_in_use: None,
             held_bytes: 0,
             resumable: Vec::new(),
             resumable_strangers: VecDeque::new(),
             next_check: Moment(0),
+            next_report: Moment(0),
             pauses: Pauses::default(),
         })
     }
@@ -209,6 +216,7 @@ impl Worker {
             peer: connection.peer,
             local: connection.local,
             has_key,
+            meter: self.heap_in_use.filter(|_| connection.is_http2()).map(Meter::start),
             now,
             waiting_since,
         };
@@ -221,6 +229,7 @@ impl Worker {
             return self.switch_to_http2(slot, waiting_since);
         }
         connection.is_proven = calls.has_key;
+        connection.heap += calls.meter.map_or(0, Meter::growth);
         self.held_bytes += connection.held_bytes();
         if connection.protocol().can_resume() {
             if connection.is_proven {
@@ -243,6 +252,19 @@ impl Worker {
             self.step(slot, now, |connection, _, _| connection.respond(ticket, &reply, now));
             self.limit_memory(now);
         }
+    }
+
+    /// Tells a gateway that is leaving whether it should wait for this worker's clients. Returns when to call again.
+    fn report_sending(&mut self, now: Moment) -> Moment {
+        let inbox = &self.inboxes[self.number];
+        if !inbox.is_leaving() {
+            return Moment::NEVER;
+        }
+        if now >= self.next_report {
+            self.next_report = now + REPORT_SENDING_EVERY;
+            inbox.is_sending.store(self.connections.iter().any(|(_, it)| it.is_sending()), Relaxed);
+        }
+        self.next_report
     }
 
     fn resume_strangers(&mut self, io: &dyn Io) {
@@ -373,6 +395,7 @@ impl Machine for Worker {
         self.resume_strangers(io);
         self.limit_memory(now);
         self.inboxes[self.number].held_bytes.store(self.held_bytes, Relaxed);
+        let next_check = self.next_check.min(self.report_sending(now));
         if self.outbox.len() > 0
             || !self.resumable.is_empty()
             || !self.resumable_strangers.is_empty()
@@ -380,7 +403,7 @@ impl Machine for Worker {
         {
             return now;
         }
-        self.next_check.min(self.listeners.as_mut().map_or(Moment::NEVER, |listeners| listeners.poll(now)))
+        next_check.min(self.listeners.as_mut().map_or(Moment::NEVER, |listeners| listeners.poll(now)))
     }
 }
 
@@ -453,23 +476,5 @@ mod tests {
         }
         assert_eq!(worker.connections.len(), 100);
         assert!(worker.held_bytes > 100 * 60_000);
-    }
-
-    #[test]
-    #[should_panic(expected = "some were closed")]
-    fn known_issue_visitors_connections_are_closed_for_what_they_no_longer_hold() {
-        let (mut worker, mut clients) = with_connections(100);
-        let ignored_frame = [&b"\0\x3e\x80\xf0\0\0\0\0\0"[..], &[0; 16_000]].concat();
-        for (slot, client) in clients.iter_mut().enumerate() {
-            client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").unwrap();
-            client.write_all(&ignored_frame.repeat(4)).unwrap();
-            worker.step(slot, Moment(0), |connection, calls, scratch| connection.read(scratch, calls));
-        }
-        while !worker.resumable_strangers.is_empty() {
-            worker.poll(&mut Slow::default());
-        }
-        worker.limit_memory(Moment(0));
-        assert!(worker.connections.len() > 50);
-        assert_eq!(worker.connections.len(), 100, "some were closed");
     }
 }

@@ -62,6 +62,7 @@ fn start_gateway_under(controllers: Vec<Address>, https: Option<Acceptor>, threa
             threads,
             window: Duration::ZERO,
             prepare_thread: hence_net::use_short_slices,
+            heap_in_use: None,
         };
         let mut server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         driver.run_all(&mut [hence_net::Tenant::Host(&mut server)])

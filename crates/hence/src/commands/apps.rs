@@ -82,6 +82,10 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
     let _spinner = spinner(format!("Deploying {app}"));
     let (mut bundle, mut manifest) = code;
     let before = cluster.controllers_map()?;
+    if before.level == hence_wire::level::Level::FIRST {
+        hence_wire::route::Routes::check_for_level_1(manifest.functions.keys())
+            .map_err(anyhow::Error::msg)?;
+    }
     manifest.namespace = before.deletions.namespace_for(app);
     bundle.manifest = Some(manifest.clone());
     bundle.is_for_dev = matches!(purpose, Purpose::Developing);

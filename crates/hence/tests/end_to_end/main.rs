@@ -83,6 +83,7 @@ mod sends;
 mod sessions;
 mod shared_backups;
 mod slow_calls;
+mod slow_clients;
 mod store_files;
 mod store_history;
 mod stored;

@@ -19,16 +19,17 @@ fn connect(client: &Client) -> TcpStream {
     TcpStream::connect(client.gateways[0].trim_start_matches("http://")).unwrap()
 }
 
-/// Waits until the gateway has dealt with all that was sent on an HTTP/2 connection, or has closed it.
-fn ping(mut socket: &TcpStream) {
+/// Waits until the gateway has dealt with all that was sent on an HTTP/2 connection. Returns false if it has closed it.
+fn ping(mut socket: &TcpStream) -> bool {
     _ = socket.write_all(&frame(6, 0, 0, b"the last"));
     let (mut seen, mut buffer) = (Vec::<u8>::new(), [0; 4096]);
     while let Ok(length @ 1..) = socket.read(&mut buffer) {
         seen.extend(&buffer[..length]);
         if seen.windows(8).any(|bytes| bytes == b"the last") {
-            break;
+            return true;
         }
     }
+    false
 }
 
 /// Checks by how much the first gateway's node grows, at its peak, under an attack.
@@ -75,9 +76,30 @@ fn headers_that_expand_are_counted_as_they_are_decoded() {
             ping(socket);
         }
         sockets.iter().for_each(|mut socket| _ = socket.write_all(&burst));
-        sockets.iter().for_each(ping);
+        sockets.iter().for_each(|socket| _ = ping(socket));
         sockets
     });
+}
+
+#[test]
+fn buffers_that_small_headers_keep_alive_are_counted() {
+    // GET /health over http, an authority that enters the compression table, and 16,000 bytes that do not (RFC 7541).
+    let head = [&b"\x82\x86\x04\x07/health\x41\x01a\x00\x01b\x7f\x81\x7c"[..], &[b'c'; 16_000]].concat();
+    let burst = Vec::from_iter((0..95).flat_map(|number| frame(1, 0x05, 2 * number + 1, &head)));
+    memory_is_bounded_under(|client| {
+        let visit =
+            |mut socket: &TcpStream| _ = (socket.write_all(&[PREFACE, &burst].concat()), ping(socket));
+        (0..600).map(|_| connect(client)).inspect(visit).collect()
+    });
+}
+
+#[test]
+fn visitors_connections_are_not_closed_for_what_they_no_longer_hold() {
+    let (_cluster, client) = Cluster::serving();
+    let sent = [PREFACE, &frame(0xf0, 0, 0, &[0; 16_000]).repeat(8)].concat();
+    let visit = |mut socket: &TcpStream| assert!(socket.write_all(&sent).is_ok() && ping(socket));
+    let sockets = Vec::from_iter((0..400).map(|_| connect(&client)).inspect(visit));
+    assert!(sockets.iter().all(ping), "some were closed");
 }
 
 #[test]

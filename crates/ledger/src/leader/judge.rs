@@ -85,6 +85,9 @@ impl PendingBatch {
             return Ok(Decision::Now(repeat(claim, receipt)));
         }
         for &key in &attempt.marks {
+            if let Some(&index) = self.claims.get(&key) {
+                return Ok(Decision::OnceSaved(repeat(claim, self.entries[index].receipt())));
+            }
             if let Some(receipt) = replica.receipts.of_claim(&Claim { key, ..*claim }, cx.files)? {
                 return Ok(Decision::Now(repeat(claim, receipt)));
             }

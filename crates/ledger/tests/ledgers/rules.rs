@@ -64,6 +64,28 @@ fn rule_3_a_repeat_is_not_answered_until_the_first_attempt_is_saved() {
 }
 
 #[test]
+fn of_two_attempts_in_one_batch_that_are_each_others_marks_only_one_counts() {
+    let mut script = Script::new(3, Tuning::default());
+    let [leader, _, last] = script.members();
+    script
+        .hold(move |to, step| to == last && matches!(step, Step::Batch(batch) if !batch.entries.is_empty()));
+    // The first keeps the other two waiting.
+    for (key, mark) in [(9, 8), (1, 2), (2, 1)] {
+        let mut attempt = script.attempt(key);
+        (attempt.marks, attempt.claim.fingerprint) = (vec![mark], 7);
+        script.submit(leader, attempt);
+        script.wait(millis(20));
+    }
+    script.release();
+    script.wait(millis(50));
+    let verdicts = script.verdicts();
+    assert!(
+        matches!(verdicts[..], [Verdict::Saved(_), Verdict::Saved(_), Verdict::Earlier { .. }]),
+        "{verdicts:?}"
+    );
+}
+
+#[test]
 fn rule_4_a_leader_judges_nothing_until_it_has_every_receipt() {
     let mut script = Script::new(6, Tuning::default());
     let stamp = script.write(1);

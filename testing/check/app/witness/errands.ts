@@ -1,8 +1,8 @@
 // Functions for clients who break the rules, or cross from one app to another. See `src/errand.rs`.
 
 import { counter, max, memo, mutation, query, register, set, versions } from "hence";
+import { tickets } from "./tickets";
 
-const tickets = counter("tickets");
 const batons = max("batons");
 const ballast = register<string>("ballast");
 

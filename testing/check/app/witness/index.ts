@@ -14,6 +14,7 @@ export * from "./jobs";
 export * from "./lopsided";
 export * from "./ordering";
 export * from "./retiring";
+export * from "./routes";
 export * from "./users";
 export * from "./watches";
 

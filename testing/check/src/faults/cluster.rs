@@ -34,6 +34,9 @@ const FLOODS: &str = include_str!("../../app/witness/floods.ts");
 const INDEXED: &str = include_str!("../../app/witness/indexed.ts");
 const STREAMED: &str = include_str!("../../app/witness/streamed.ts");
 const ORDERING: &str = include_str!("../../app/witness/ordering.ts");
+const HOST: &str = "witness.test";
+const ROUTES: &str = include_str!("../../app/witness/routes.ts");
+const TICKETS: &str = include_str!("../../app/witness/tickets.ts");
 const RETIRING: &str = include_str!("../../app/witness/retiring.ts");
 const NEIGHBOURS_EXPORTS: &str = r#"export * from "./streamed";
     export { writeAndCompare as indexedWriteAndCompare, check as indexedCheck } from "./indexed";"#;
@@ -275,7 +278,11 @@ impl Cluster {
         std::thread::sleep(Duration::from_secs(1));
         let outside = std::net::TcpListener::bind((self.network.own_address(), 0))?;
         self.hence(&["allow", APP, &format!("http://{}", outside.local_addr()?)])?;
+        self.hence(&["routes", APP, "--add-host", HOST])?;
+        let status: serde_json::Value = serde_json::from_str(&self.hence(&["status", "--json"])?)?;
         Ok(OtherKeys {
+            // At level 1, a deploy may hide a route's receipt.
+            host: Some(HOST).filter(|_| status["level"].as_u64() >= Some(2)),
             outside: Some(outside.into()),
             neighbour_key: Some(self.hence(&["key", NEIGHBOUR])?),
             revoked_key: Some(key),
@@ -309,7 +316,7 @@ impl Cluster {
         command
     }
 
-    /// Each edition is different code that does the same, but that odd ones give `punchInTurn` a guard.
+    /// Each edition is different code that does the same, but that odd ones give `punchInTurn` a guard, and change the route.
     pub fn deploy(&self, app: &str, edition: u64) -> Result<String> {
         let folder = self.folder.join(app);
         fs::create_dir_all(&folder)?;
@@ -319,6 +326,9 @@ impl Cluster {
         fs::write(folder.join("streamed.ts"), STREAMED)?;
         fs::write(folder.join("ordering.ts"), ORDERING)?;
         fs::write(folder.join("retiring.ts"), RETIRING)?;
+        fs::write(folder.join("tickets.ts"), TICKETS)?;
+        let parity = format!("IS_ODD: boolean = {}", edition % 2 == 1);
+        fs::write(folder.join("routes.ts"), ROUTES.replace("IS_ODD: boolean = false", &parity))?;
         let guard = format!("HAS_GUARD: boolean = {}", edition % 2 == 1);
         fs::write(folder.join("errands.ts"), ERRANDS.replace("HAS_GUARD: boolean = false", &guard))?;
         fs::write(folder.join("erasing.ts"), ERASING)?;

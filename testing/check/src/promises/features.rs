@@ -1,4 +1,4 @@
-//! Retired keys, ordered ids, gained guards and streams of changes. Each has clients of its own in [`crate::record`].
+//! Retired keys, ordered ids, gained guards, routes and streams of changes. Each has clients of its own in [`crate::record`].
 
 use std::collections::BTreeMap;
 
@@ -32,15 +32,25 @@ pub fn ordered_ids(graph: &Graph, findings: &mut Findings) {
     }
 }
 
-/// Whichever code each attempt met, a key has one outcome and counts once. No two calls of the guarded code had the same turn.
 pub fn gained_guards(graph: &Graph, findings: &mut Findings) {
+    turns(graph, findings, false);
+}
+
+pub fn routes(graph: &Graph, findings: &mut Findings) {
+    turns(graph, findings, true);
+}
+
+/// Whichever code each attempt met, a key has one outcome and counts once. No two calls of the guarded code had the same turn.
+fn turns(graph: &Graph, findings: &mut Findings, of_routes: bool) {
+    let is_wanted = |it: &&Errand| matches!(it, Errand::Turn { is_route, .. } if *is_route == of_routes);
+    let errands = graph.history.errands.iter().filter(is_wanted);
     let (audited, mut outcomes, mut first_sent) = (audited(graph), BTreeMap::new(), BTreeMap::new());
-    for errand in &graph.history.errands {
+    for errand in errands.clone() {
         if let &Errand::Turn { ticket, sent, .. } = errand {
             first_sent.entry(ticket).and_modify(|first| *first = sent.min(*first)).or_insert(sent);
         }
     }
-    for errand in &graph.history.errands {
+    for errand in errands {
         let Errand::Turn { ticket, ended, status, body, .. } = errand else { continue };
         let is_right = match status {
             Some(200) => *outcomes.entry(ticket).or_insert(body) == body,

@@ -49,6 +49,7 @@ pub const PROMISES: &[Promise] = &[
     promise("reused keys", errands::rivals, "A 409 means that the other arguments were applied, and these never are."),
     promise("guards", guards::check, "Mutations with one guard run as if one at a time."),
     promise("gained guards", features::gained_guards, "Retries across a deploy that adds or removes a guard apply once, and the guard holds."),
+    promise("routes", features::routes, "A route's retry applies once and gets the first response, whatever is deployed meanwhile."),
     promise("barriers", barriers::check, "No request that begins after a barrier's 200 misses it."),
     promise("register", merge::last_wins::registers, "The last write wins, in one order that respects causes."),
     promise("map", merge::last_wins::maps, "The last write wins, a field at a time."),

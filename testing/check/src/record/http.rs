@@ -91,13 +91,32 @@ impl Gateway {
         .await
     }
 
+    /// Posts to a route once, over HTTP/2.
+    pub async fn send_to_route(
+        &self,
+        (host, path): (&str, &str),
+        has_credential: bool,
+        key: &str,
+        body: &str,
+    ) -> Result<Response> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let mut head = http::Request::post(format!("{scheme}://{host}{path}")).header("idempotency-key", key);
+        if has_credential {
+            head = head.header("authorization", format!("Bearer {}", self.key));
+        }
+        self.exchange(head.body(())?, body).await
+    }
+
     async fn post(&self, bearer: &str, path: &str, headers: &[(&str, &str)], body: &str) -> Result<Response> {
         let head = http::Request::post(format!("{}/{path}", self.url));
         let head = head.header("authorization", format!("Bearer {bearer}"));
         let present = headers.iter().copied().filter(|(_, value)| !value.is_empty());
-        let head = present.fold(head, |head, (name, value)| head.header(name, value)).body(())?;
+        self.exchange(present.fold(head, |head, (name, value)| head.header(name, value)).body(())?, body)
+            .await
+    }
 
-        let (response, mut stream) = self.connection(head.uri()).await?.send_request(head, false)?;
+    async fn exchange(&self, head: http::Request<()>, body: &str) -> Result<Response> {
+        let (response, mut stream) = self.connection().await?.send_request(head, false)?;
         stream.send_data(Bytes::copy_from_slice(body.as_bytes()), true)?;
         let (head, mut stream) = response.await?.into_parts();
         let mut body = Vec::new();
@@ -113,13 +132,14 @@ impl Gateway {
         })
     }
 
-    async fn connection(&self, uri: &http::Uri) -> Result<SendRequest<Bytes>> {
+    async fn connection(&self) -> Result<SendRequest<Bytes>> {
         let kept = self.http2.borrow().clone();
         if let Some(kept) = kept
             && let Ok(ready) = kept.ready().await
         {
             return Ok(ready);
         }
+        let uri: http::Uri = self.url.parse()?;
         let host = uri.host().context("a gateway's URL has no host")?;
         let port = uri.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
         let socket = TcpStream::connect(format!("{host}:{port}")).await?;

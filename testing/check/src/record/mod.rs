@@ -13,6 +13,7 @@ mod jobs;
 mod restored;
 mod retirements;
 mod room;
+mod routes;
 mod streams;
 mod turns;
 mod users;
@@ -68,6 +69,9 @@ pub struct OtherKeys {
     /// Whether the neighbour has the functions of `app/witness/indexed.ts` and `streamed.ts`.
     #[arg(skip)]
     pub has_indexes: bool,
+    /// Where the app's routes are served.
+    #[arg(skip)]
+    pub host: Option<&'static str>,
     /// Where the app is allowed to send requests.
     #[arg(skip)]
     pub outside: Option<Arc<std::net::TcpListener>>,
@@ -160,6 +164,9 @@ impl Clients {
                 let retirements = retirements::Retirements::open(&errands, &mut tasks, &mut rng);
                 chats::open(&errands, &mut tasks, &mut rng);
                 turns::open(&errands, &mut tasks, &mut rng);
+                if let Some(host) = keys.host {
+                    routes::open(&errands, host, receipt_life, &mut tasks, &mut rng);
+                }
                 loop {
                     std::mem::take(&mut tasks).join_all().await;
                     while caller.is_waiting() {

@@ -40,5 +40,12 @@ async fn attempt(errands: &Errands, &(ticket, ref key): &(usize, String)) {
     let response = timeout(PATIENCE, errands.any_gateway().send(request)).await.ok().and_then(Result::ok);
     let ((status, body), ended) =
         (response.map(|it| (it.status, it.body)).unzip(), errands.recording().now());
-    errands.note(Errand::Turn { ticket, sent, ended, status, body: body.unwrap_or_default() });
+    errands.note(Errand::Turn {
+        is_route: false,
+        ticket,
+        sent,
+        ended,
+        status,
+        body: body.unwrap_or_default(),
+    });
 }

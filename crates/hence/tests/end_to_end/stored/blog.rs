@@ -123,7 +123,12 @@ fn a_cluster_of_424dc34a_opens_whole_before_and_after_it_is_finalised() {
     retry(&cluster, &facts, false);
     assert_state(&mut client);
 
+    let routes = "import { route } from 'hence'; export const a = route.get('/:a', () => {}), b = route.get('/*b', () => {});";
+    let for_level_2 = cluster.write_app("hooks", routes);
+    assert!(crate::harness::fails(cluster.command("deploy").arg(&for_level_2)).contains("upgrade finalise"));
+
     cluster.run_until_it_succeeds("upgrade finalise");
+    cluster.deploy(&for_level_2);
     facts.assert_all(&cluster);
     retry(&cluster, &facts, false);
     assert_state(&mut client);

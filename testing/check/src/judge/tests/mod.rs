@@ -465,6 +465,9 @@ fn a_key_that_counts_twice_across_a_gained_guard_and_a_turn_that_is_had_twice() 
     ] {
         assert_eq!(after_two(last, counts), ["gained guards"]);
     }
+    let mut by_route = turn(2, 200, None);
+    by_route["turn"]["is_route"] = true.into();
+    assert_eq!(after_two(by_route, [1, 1, 2]), ["routes"]);
 }
 
 #[test]
