@@ -14,7 +14,7 @@ In five others, code that changed nothing got a 422. All ten came from four assu
 
 - **A write that is not trusted raises a doubt.** The thing's state is noted, and compared before the next promise job and at the call's end.
 - **An object stays guarded after a trusted write,** so every writer is judged. So does a variable, if the list names any function of its package. A buffer does not, as scratch space is written very often and no count survives in it.
-- **Each object and variable records whose code made it,** in four bytes that were padding. A listed package is trusted only with things that it made itself. The table of owners is gone.
+- **Each object and variable records whose code made it,** in four bytes that were padding. A listed package is trusted only with things that it made, or that it was given and the app does not hold. The table of owners is gone.
 - **A load is a stretch of time.** It takes in all the promise jobs that the module begins, and everything that is made in it is guarded from the start.
 - **The list can except functions and variables,** so a package's settings are fixed while its caches are not.
 
@@ -28,6 +28,7 @@ In five others, code that changed nothing got a 422. All ten came from four assu
 | Compare with the draft's original | A late thing has none, and an earlier trusted write would be laid to the app |
 | Hash the state | It needs no memory, but a freed object's address could come back. The state holds its values instead |
 | Make `URL` work everything out at once | Built, and undone. An index's definition covers the source of what it can reach, so a deployed index that holds a `URL` would have changed |
+| Let no package change what another made, even if it was given it | Built, and undone. An independent test found nine apps that 424dc34a ran and this refused, such as ajv with a keyword of the app's own, and a grammar for highlight.js |
 | Name what each package may change, and nothing else | Sound, but each path that no sample takes would be refused, in apps that run today. It is used where the state is small, as in lodash |
 
 **Weak maps.** An entry whose key the call made is no change, since no other call could ask for it. So private fields that a compiler turned into weak maps now need no set-up, in any package.
@@ -37,7 +38,7 @@ In five others, code that changed nothing got a 422. All ten came from four assu
 A model listed the functions that each listed package offers, and excepted those that set or register something which can be read back.
 **A wrong guess** was that a setter could be excepted whoever calls it: zod calls its own `config` when a call makes the app's first schema. So it counts only within two frames of the app.
 A choice among a few values, such as moment's language, stays allowed. `i18next.changeLanguage` takes any text, so it does not.
-`popular/counters.txt` has 41 new forms of counter, each of which is now refused. `popular/uses.txt` has 42 further uses that must not be.
+`popular/counters.txt` has 46 new forms of counter, each of which is now refused. `popular/uses.txt` has 50 further uses that must not be.
 Every sample now also runs from a module that the call imports, and must fare the same. As before, 204 of 211 packages need no set-up.
 
 ## What it costs
@@ -58,6 +59,7 @@ Only the last differs by more than the runs do among themselves. It no longer se
 
 ## What is left
 The list is model-labelled, and is as sound as that reading. The names that arktype and the template compilers number are still repeated, as every plain use of those packages advances them.
+So are the counts in a few objects that those packages make for an app, such as a `Lexer` of marked's that is used again, and settings that only a minified build's nameless functions reach.
 So is the size of a cache, for an app that reaches into a package to read it.
 
 An object that a listed package makes during a call, and keeps, is not guarded. So an app could count in a property that it adds to one, such as a validator that ajv has just compiled and cached.

@@ -52,3 +52,7 @@ Eight more of test262's scripts pass, and none fails that passed. The search als
 about sloppy mode, `Atomics`, error types, or the order in which getters, traps and callbacks that change their own input are run.
 
 **Cost.** Not measured. No format or message changed.
+
+**A later count.** Of 39,375 scripts of test262, the engine fails 454, and Node 20 passes 116 of those. 47 need `Atomics.waitAsync`, and five a `SharedArrayBuffer` that grows.
+The rest are about sloppy mode, a function's `caller` and its text, syntax that should be refused, dates that are not in ISO's form, and the order of conversions and traps. They were sorted by name, and none was mended.
+`known_issue_a_date_converts_no_argument_after_one_that_is_not_a_number` shows one.

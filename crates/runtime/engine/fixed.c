@@ -1,8 +1,8 @@
 /* A call may not change the top level. Its change would end with it, so a counter there would give every call the same id.
 
    `drafts.c` brings each write to `judge`. It stands if its code is trusted with things of that owner, and otherwise raises a
-   doubt, for `doubts.c`. `owners.c` says whose a thing is, and `fixed.rs` which code is trusted. No package may change what is
-   the app's. */
+   doubt, for `doubts.c`. `owners.c` says whose a thing is, and `fixed.rs` which code is trusted. No package may change what the
+   app holds. */
 
 /* In `fixed.rs`. */
 struct Trust hence_trust(const char *allowed, const char *file, const char *function);
@@ -33,7 +33,7 @@ static INLINE struct Trust trust_of(JSContext *ctx, JSStackFrame *frame) {
 
 /* The owners whose things the list lets the code at `writer` change, given the functions of its package that it is within. */
 static uint8_t reviewed_owners(JSContext *ctx, JSStackFrame *writer) {
-    uint16_t package = code_of(writer)->author.package;
+    uint8_t package = code_of(writer)->author.package;
     uint8_t by_default = trust_of(ctx, writer).by_default, named = 0;
     if (!trust_of(ctx, writer).depends_on_callers)
         return by_default;
@@ -41,6 +41,8 @@ static uint8_t reviewed_owners(JSContext *ctx, JSStackFrame *writer) {
     uint64_t excepted = 0;
     for (JSStackFrame *frame = writer; frame && code_of(frame)->author.package == package; frame = authored(frame->prev_frame)) {
         struct Trust trust = trust_of(ctx, frame);
+        if (trust.is_barred)
+            return 0;
         named |= trust.within;
         excepted = excepted << 1 | (trust.is_listed && !trust.within);
     }
@@ -81,7 +83,9 @@ static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSCo
     bool is_loading = ctx->rt->extras.draft.is_loading;
     if (is_loading && (author.is_loader || (origin.owner == PACKAGE && is_package_setting_up(writer))))
         return STANDS;
-    if (!author.package || author.package != origin.package)
+    if (author.package && author.package == origin.given_to)
+        owner = 1 << origin.given_owner;
+    else if (!author.package || author.package != origin.package)
         return DOUBTED;
     if (is_loading && trust.in_loads & owner)
         return STANDS;

@@ -49,7 +49,7 @@ static JSValue end_load(JSContext *ctx, struct list_head *calls_jobs, JSValue re
     }
     move_all(calls_jobs, &rt->job_list);
     rt->extras.draft.is_loading = false;
-    if (rt->extras.has_new_instances)
+    if (rt->extras.has_unsettled_things)
         settle_load(ctx);
     if (JS_IsUninitialized(error))
         return result;

@@ -1,10 +1,12 @@
 /* Whose each thing of the top level is. That follows from whose code made it, which is noted as it is made.
 
    Only what a package made while the app was using it could be either's: a cache, or a generator for the app. It counts as made
-   for the app, unless that package holds it and the app does not. */
+   for the app, unless that package holds it and the app does not.
+
+   An object that is given to a reviewed package, and that the app does not hold, is as good as that package's: a grammar, say. */
 
 /* In `fixed.rs`. */
-uint16_t hence_package_number(const char *file);
+uint8_t hence_package_number(const char *file);
 
 _Static_assert(offsetof(JSObject, origin) == ORIGIN_OFFSET && offsetof(JSVarRef, origin) == ORIGIN_OFFSET, "see ORIGIN");
 
@@ -55,7 +57,7 @@ static JSStackFrame *authored(JSStackFrame *frame) {
 
 static struct Origin origin_of_new(JSRuntime *rt) {
     JSStackFrame *frame = authored(rt->current_stack_frame);
-    uint16_t package = frame ? code_of(frame)->author.package : 0;
+    uint8_t package = frame ? code_of(frame)->author.package : 0;
     if (!package)
         return (struct Origin){.owner = frame ? APP : PACKAGE};
     for (int depth = 0; frame && code_of(frame)->author.package == package && depth < MOST_FRAMES_TO_A_LOAD; depth++) {
@@ -72,7 +74,7 @@ static no_inline void note_origin(JSRuntime *rt, void *thing, JSObject *prototyp
     if (prototype && prototype->origin.package && prototype->origin.package != origin.package)
         origin = (struct Origin){prototype->origin.package, .owner = INSTANCE};
     IS_GUARDED(thing) = IS_INSIDE_GUARDED(thing) = origin.is_late = rt->extras.draft.is_loading;
-    rt->extras.has_new_instances |= origin.owner == INSTANCE;
+    rt->extras.has_unsettled_things |= origin.owner != PACKAGE;
     ORIGIN(thing) = origin;
 }
 
@@ -185,26 +187,50 @@ static bool package_takes(void *parent, void *child) {
     return is_kept && !held.is_held_by_app && !holder.is_extended_by_app && (ORIGIN(child).owner = PACKAGE, true);
 }
 
-/* Decides about those of the unsealed things among `all` that packages made for the app. */
-static void settle_owners(JSContext *ctx, DynBuf *all) {
-    for (int is_apps = true; is_apps >= 0; is_apps--) {
-        DynBuf holders;
-        js_dbuf_init(ctx, &holders);
-        FOR_EACH_FOUND(it, all) {
-            struct Origin origin = ORIGIN(it->thing);
-            bool is_root = origin.owner == PACKAGE || (origin.owner == APP && JS_GC_TYPE(it->thing) == JS_GC_OBJ_TYPE_VAR_REF);
-            if (is_root && is_apps == !origin.package)
-                add_found(&holders, it->thing, JS_ATOM_NULL);
-        }
-        search_from(ctx->rt, &holders, is_apps ? app_takes : package_takes);
-        dbuf_free(&holders);
+/* It goes through no variable of another's, as that would lead to all of that code's state. */
+static bool is_given(void *parent, void *child) {
+    struct Origin holder = ORIGIN(parent), *held = &ORIGIN(child);
+    uint8_t package = holder.given_to ?: holder.package;
+    bool is_foreign = held->owner == APP || (held->package && held->package != package);
+    if (!is_foreign || IS_SEALED(child) || held->is_held_by_app || held->given_to || JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF)
+        return false;
+    held->given_to = package;
+    held->given_owner = holder.given_to ? holder.given_owner : holder.owner != PACKAGE;
+    return true;
+}
+
+static bool is_apps_root(void *thing) {
+    return !ORIGIN(thing).package && (ORIGIN(thing).owner == PACKAGE || JS_GC_TYPE(thing) == JS_GC_OBJ_TYPE_VAR_REF);
+}
+
+static bool is_packages_own(void *thing) {
+    return ORIGIN(thing).package && ORIGIN(thing).owner == PACKAGE;
+}
+
+static bool is_reviewed_packages(void *thing) {
+    return ORIGIN(thing).package > 1;
+}
+
+static void search_among(JSContext *ctx, DynBuf *all, bool (*is_root)(void *), bool (*takes)(void *, void *)) {
+    DynBuf found;
+    js_dbuf_init(ctx, &found);
+    FOR_EACH_FOUND(it, all) {
+        if (is_root(it->thing))
+            add_found(&found, it->thing, JS_ATOM_NULL);
     }
-    ctx->rt->extras.has_new_instances = false;
+    search_from(ctx->rt, &found, takes);
+    dbuf_free(&found);
+}
+
+/* Decides about those of the unsealed things among `all` that packages made for the app, or were given. */
+static void settle_owners(JSContext *ctx, DynBuf *all) {
+    search_among(ctx, all, is_apps_root, app_takes);
+    search_among(ctx, all, is_packages_own, package_takes);
+    search_among(ctx, all, is_reviewed_packages, is_given);
+    ctx->rt->extras.has_unsettled_things = false;
 }
 
 static void settle_top_level(JSContext *ctx) {
-    if (!ctx->rt->extras.has_new_instances)
-        return;
     DynBuf all;
     js_dbuf_init(ctx, &all);
     struct list_head *link;

@@ -36,7 +36,7 @@ impl Owner {
     }
 }
 
-/// Whose things a function may change. All but the first hold only for things that its own package made.
+/// Whose things a function may change. All but the first hold only for things that its own package made, or was given.
 #[repr(C)]
 #[derive(Default)]
 pub struct Trust {
@@ -52,6 +52,8 @@ pub struct Trust {
     pub in_loads: Owners,
     /// Whether the list has its name.
     pub is_listed: bool,
+    /// Whether nothing may be changed within it, whoever has called it.
+    pub is_barred: bool,
     /// Whether the list has the name of any function of its package.
     pub depends_on_callers: bool,
     /// Whether the list has a variable that it may not write.
@@ -161,7 +163,7 @@ unsafe extern "C" fn hence_trust_with_variable(file: *const c_char, variable: *c
 ///
 /// It is a C string.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn hence_package_number(file: *const c_char) -> u16 {
+unsafe extern "C" fn hence_package_number(file: *const c_char) -> u8 {
     // SAFETY: as above.
     reviewed::package_number(unsafe { text(file) })
 }

@@ -7,7 +7,7 @@ use hence_wire::Table;
 use crate::fixed::{INSTANCES, Owner, Owners, Trust, makes_ids, package_of};
 
 /// The number of every package that is not listed. The app's own code has 0.
-const UNLISTED: u16 = 1;
+const UNLISTED: u8 = 1;
 /// The path of a line that holds in any package.
 const ANY_PACKAGE: &str = "*";
 
@@ -29,7 +29,7 @@ impl Line {
 
 struct Package {
     /// Packages that are one line's paths share a number, and so count as one.
-    number: u16,
+    number: u8,
     lines: Vec<Line>,
 }
 
@@ -68,7 +68,7 @@ pub fn has(package: &str) -> bool {
     PACKAGES.contains_key(package)
 }
 
-pub fn package_number(file: &str) -> u16 {
+pub fn package_number(file: &str) -> u8 {
     PACKAGES.get(package_of(path_of(file))).map_or(UNLISTED, |package| package.number)
 }
 
@@ -80,6 +80,7 @@ pub fn trust(file: &str, function: &str) -> Trust {
         trust.within |= owners_if(line.has("", function));
         trust.with_objects |= owners_if(line.has("+", "objects"));
         trust.in_loads |= owners_if(!makes_ids(package_of(line.path)));
+        trust.is_barred |= line.has("--", function);
         trust.bars_variables |= line.words.iter().any(|word| word.starts_with('!'));
         trust.is_listed |= line.has("", function) || line.has("-", function);
     }

@@ -216,7 +216,7 @@ fn what_a_package_made_for_others_is_not_its_own_wherever_it_is_kept() {
         ("all.it = make(); make()", "all.it.next()"),
         ("globalThis.it ??= make(); make()", "it.next()"),
         ("Math.it = [make()]; make()", "Math.it[0].next()"),
-        ("keep({})", "bump(all.kept)"),
+        ("const it = {}; keep(it)", "bump(all.kept)"),
         ("", "theirs.next()"),
         ("", "bump(state)"),
         ("", "bump(globalThis)"),
@@ -226,6 +226,14 @@ fn what_a_package_made_for_others_is_not_its_own_wherever_it_is_kept() {
         }
     }
     assert_eq!(early_and_late(&files, &format!("{imports} use()"), "use()"), ["1"; 2]);
+    for given in ["{}", "() => {}", "state"] {
+        let set_up = format!("{imports} keep([{given}])");
+        assert_eq!(
+            early_and_late(&files, &set_up, "bump(all.kept[0])"),
+            ["1"; 2],
+            "it is no longer the app's"
+        );
+    }
 }
 
 #[test]

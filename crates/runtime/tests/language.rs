@@ -368,3 +368,11 @@ fn what_only_v8_allows_throws() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "differs from Node")]
+fn known_issue_a_date_converts_no_argument_after_one_that_is_not_a_number() {
+    let code =
+        "export const main = query(() => { let n = 0; Date.UTC(NaN, { valueOf: () => ++n }); return n })";
+    assert_eq!(App::new(code).call("main", "{}"), "1", "it differs from Node");
+}
