@@ -36,6 +36,10 @@ const MAX_EARLIER_BYTES: u64 = 16 << 20;
 
 /// Makes `new` the app's current deploy. `version` is that of the map which is being edited.
 pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<(), String> {
+    // A name that comes back may mean another function, so earlier names no longer lead to it.
+    let comes_back =
+        |name: &Text| new.manifest.functions.contains_key(name) && !app.manifest.functions.contains_key(name);
+    app.retired.aliases.values_mut().for_each(|names| names.retain(|name| !comes_back(name)));
     note_aliases(app, &new.manifest);
     if app.code != new.code {
         let replaced = switch(app, new, allow_loss, version)?;
@@ -285,18 +289,28 @@ mod tests {
 
     use super::*;
 
+    /// It has one mutation, under these names.
+    fn code(id: u128, names: &[&str]) -> Deploy {
+        let filed_as = names.get(1).map(|&name| name.into());
+        let function = Function { mutation: true, filed_as, ..Function::default() };
+        let functions = names.iter().map(|&name| (name.into(), function.clone())).collect();
+        Deploy { code: CodeId(id), code_bytes: 0, manifest: Manifest { functions, ..Manifest::default() } }
+    }
+
+    #[test]
+    fn an_old_job_does_not_run_a_new_function_that_has_taken_its_middle_name() {
+        let mut app = App::new(code(0, &["a"]), Scale { min: 0, max: 1, idle: Default::default() });
+        for (id, names) in (1..).zip([&["a", "b"][..], &["b", "c"], &["c"]]) {
+            deploy(&mut app, code(id, names), &[], id as u64).unwrap();
+        }
+        let mut both = code(4, &["c"]);
+        both.manifest.functions.extend(code(4, &["b"]).manifest.functions);
+        deploy(&mut app, both, &[], 4).unwrap();
+        assert_eq!(app.present_name(&"a".into()), "c");
+    }
+
     #[test]
     fn a_rollback_to_code_with_two_names_counts_as_a_rename() {
-        let code = |id, names: &[&str]| {
-            let filed_as = names.get(1).map(|&name| name.into());
-            let function = Function { mutation: true, filed_as, ..Function::default() };
-            let functions = names.iter().map(|&name| (name.into(), function.clone())).collect();
-            Deploy {
-                code: CodeId(id),
-                code_bytes: 0,
-                manifest: Manifest { functions, ..Manifest::default() },
-            }
-        };
         let mut app = App::new(code(1, &["old"]), Scale { min: 0, max: 1, idle: Default::default() });
         deploy(&mut app, code(2, &["old", "new"]), &[], 1).unwrap();
         deploy(&mut app, code(3, &["old"]), &[], 2).unwrap();
