@@ -173,7 +173,10 @@ impl Context {
                 more @ 0.. => ended += more as usize,
                 _ if io::Error::last_os_error().kind() == ErrorKind::Interrupted => {}
                 // To unwind would free buffers that the disk may still write to.
-                _ => std::process::abort(),
+                _ => {
+                    tracing::error!("cannot wait for the disk's reads: {}", io::Error::last_os_error());
+                    std::process::abort()
+                }
             }
         }
         events

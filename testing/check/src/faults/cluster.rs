@@ -149,9 +149,11 @@ impl Node {
         self.process.take().map(|mut process| process.wait());
     }
 
-    /// Whether it has ended without being killed, since this was last asked.
-    pub fn crashed(&mut self) -> bool {
-        !self.is_running() && self.process.take().is_some() && !std::mem::take(&mut self.may_stop)
+    /// How it has ended, if it has without being killed, since this was last asked.
+    pub fn crashed(&mut self) -> Option<std::process::ExitStatus> {
+        let status = self.process.as_mut()?.try_wait().ok()??;
+        self.process = None;
+        (!std::mem::take(&mut self.may_stop)).then_some(status)
     }
 }
 

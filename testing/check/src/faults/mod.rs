@@ -154,8 +154,11 @@ impl<'a> Nemesis<'a> {
 
     fn note_crashes(&mut self) {
         for node in &mut self.cluster.nodes {
-            if node.crashed() {
-                self.recording.add(&Event::Mishap(format!("{} ended by itself; see its log", node.name)));
+            if let Some(status) = node.crashed() {
+                self.recording.add(&Event::Mishap(format!(
+                    "{} ended by itself, with {status}; see its log",
+                    node.name
+                )));
             }
         }
     }
