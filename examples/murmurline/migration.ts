@@ -4,8 +4,12 @@
 //   hence each murmurline archivedPosts listPost
 //   hence each murmurline subscribers listFollows
 //   hence each murmurline passwords markListed    (once `hence jobs` shows none left)
+//
+// This erases what others' calls wrote under an account that was deleted before its keys were retirable:
+//
+//   hence each murmurline deletedAccounts eraseAgain
 import { mutation, type Mutation } from "hence";
-import { addToAccount } from "./deletion";
+import { addToAccount, erase } from "./deletion";
 import * as state from "./state";
 
 const A_JOB = 500;
@@ -22,3 +26,5 @@ export const listFollows: Mutation<{ id: string; after?: string }, null> = mutat
 });
 
 export const markListed = mutation({ access: "internal" }, (ctx, { id }: { id: string }) => state.listedAccounts.put(ctx, `@${id}`, true));
+
+export const eraseAgain = mutation({ access: "internal" }, (ctx, { id }: { id: string }) => void ctx.schedule(erase, { user: id }));

@@ -21,8 +21,8 @@ None of the first three was built. The figures are from the main job's mix.
 **The first fix** passed the case, and an independent test broke it in three ways. The author's next post could show before the job had run, for 150 ms or for as long as jobs were paused. The stored list of 6,000 long names passed the limit on writes, so a stall made a post a 422.
 And on an executor of the last release every post threw, as the method was missing. We had preferred it for keeping posts available, where the promise is that a fault costs time and never an answer.
 
-**The fix.** `ctx.maxLag(500)`. If the snapshot is older than that, the run does not count, and the request runs again on a snapshot that has reached its time. The executor already did so for a run that finds a key expired, and this uses the same note, so no message has changed. Murmurline calls it only if it is there.
+**The fix.** `ctx.maxLag(200)`. If the snapshot is older than that, the run does not count, and the request runs again on a snapshot that has reached its time. The executor already did so for a run that finds a key expired, and this uses the same note, so no message has changed. Murmurline calls it only if it is there.
 
 **Test.** `a_post_reaches_a_follower_whom_a_stalled_ledger_had_kept_out_of_its_snapshot`.
 
-**What it cost.** A post makes one more call into the runtime, which compares two numbers. While any ledger is stalled, or its cache is over half a second behind, a post or a reply waits and runs twice. Those are under 2% of calls.
+**What it cost.** A post makes one more call into the runtime, which compares two numbers. While any ledger is stalled, or its cache is over 200 ms behind, a post or a reply waits and runs twice. Those are under 2% of calls.

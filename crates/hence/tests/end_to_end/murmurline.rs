@@ -190,6 +190,17 @@ fn a_deleted_account_is_shown_nothing_and_nothing_more_is_kept_for_it() {
 }
 
 #[test]
+fn an_account_that_was_deleted_before_loses_the_inbox_that_it_kept() {
+    let (cluster, _) = imported([
+        ("deletedAccounts", "@eve".into(), json!(true)),
+        ("inbox", "@eve".into(), json!(["post"])),
+    ]);
+    assert_eq!(cluster.run("state murmurline inbox @eve"), r#"["post"]"#);
+    cluster.run("each murmurline deletedAccounts eraseAgain");
+    eventually("it is erased", || (cluster.run("state murmurline inbox @eve") == "[]").then_some(()));
+}
+
+#[test]
 fn a_deletion_lists_no_post_of_an_unfollowed_account_or_of_one_of_many_blockers() {
     let blockers = Value::from_iter((0..100).map(|number| format!("@other{number}")));
     let (cluster, mut key) = imported([("blockingAuthors", "@fay".into(), blockers)]);
