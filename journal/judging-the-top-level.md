@@ -38,7 +38,7 @@ In five others, code that changed nothing got a 422. All ten came from four assu
 A model listed the functions that each listed package offers, and excepted those that set or register something which can be read back.
 **A wrong guess** was that a setter could be excepted whoever calls it: zod calls its own `config` when a call makes the app's first schema. So it counts only within two frames of the app.
 A choice among a few values, such as moment's language, stays allowed. `i18next.changeLanguage` takes any text, so it does not.
-`popular/counters.txt` has 46 new forms of counter, each of which is now refused. `popular/uses.txt` has 50 further uses that must not be.
+`popular/counters.txt` has 46 new forms of counter, each of which is now refused. `popular/uses.txt` has 51 further uses that must not be.
 Every sample now also runs from a module that the call imports, and must fare the same. As before, 204 of 211 packages need no set-up.
 
 ## What it costs

@@ -38,7 +38,7 @@ declare module "hence" {
     call<A, R>(fn: Query<A, R> | Mutation<A, R>, args: A, options?: CallOptions): Promise<R>;
     /**
      * A new unique id that cannot be guessed. As a string, it sorts after those of every request whose writes this one sees,
-     * and after this request's earlier ones (but for those of a callee that threw), whatever the clocks say.
+     * and after this request's earlier ones, whatever the clocks say.
      */
     orderedId(): string;
     /**

@@ -213,6 +213,13 @@ impl Executor {
             (self.work.log)(&job.root.function, if data.is_some() { "info" } else { "error" }, &line);
         }
         if job.step.is_some() {
+            // A job has no client for an `AppError`'s data, which `hence jobs` would print.
+            let outcome = match Failure::of(&outcome) {
+                Some(Failure::Error { message, data: Some(_) }) if job.scope.knows_secret => {
+                    Outcome::Threw(hence_runtime::without_data(message))
+                }
+                _ => outcome,
+            };
             let outcome = self.work.conclude_step(id, &outcome, &mut writes).expect("it takes a step");
             self.work.add_sweeps(id, &mut writes);
             return self.commit(id, outcome, writes, io);

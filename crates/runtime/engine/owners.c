@@ -187,11 +187,11 @@ static bool package_takes(void *parent, void *child) {
     return is_kept && !held.is_held_by_app && !holder.is_extended_by_app && (ORIGIN(child).owner = PACKAGE, true);
 }
 
-/* It goes through no variable of another's, as that would lead to all of that code's state. */
+/* What the package made for the giver goes with the gift. It goes through no variable of another's, as that would lead to all of that code's state. */
 static bool is_given(void *parent, void *child) {
     struct Origin holder = ORIGIN(parent), *held = &ORIGIN(child);
     uint8_t package = holder.given_to ?: holder.package;
-    bool is_foreign = held->owner == APP || (held->package && held->package != package);
+    bool is_foreign = held->owner == APP || (held->package && held->package != package) || (holder.given_to && held->owner != PACKAGE);
     if (!is_foreign || IS_SEALED(child) || held->is_held_by_app || held->given_to || JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF)
         return false;
     held->given_to = package;
@@ -207,8 +207,12 @@ static bool is_packages_own(void *thing) {
     return ORIGIN(thing).package && ORIGIN(thing).owner == PACKAGE;
 }
 
-static bool is_reviewed_packages(void *thing) {
+static bool is_reviewed(void *thing) {
     return ORIGIN(thing).package > 1;
+}
+
+static bool is_reviewed_packages_own(void *thing) {
+    return is_reviewed(thing) && is_packages_own(thing);
 }
 
 static void search_among(JSContext *ctx, DynBuf *all, bool (*is_root)(void *), bool (*takes)(void *, void *)) {
@@ -226,7 +230,8 @@ static void search_among(JSContext *ctx, DynBuf *all, bool (*is_root)(void *), b
 static void settle_owners(JSContext *ctx, DynBuf *all) {
     search_among(ctx, all, is_apps_root, app_takes);
     search_among(ctx, all, is_packages_own, package_takes);
-    search_among(ctx, all, is_reviewed_packages, is_given);
+    search_among(ctx, all, is_reviewed_packages_own, is_given);
+    search_among(ctx, all, is_reviewed, is_given);
     ctx->rt->extras.has_unsettled_things = false;
 }
 

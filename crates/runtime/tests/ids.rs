@@ -226,8 +226,8 @@ fn what_a_package_made_for_others_is_not_its_own_wherever_it_is_kept() {
         }
     }
     assert_eq!(early_and_late(&files, &format!("{imports} use()"), "use()"), ["1"; 2]);
-    for given in ["{}", "() => {}", "state"] {
-        let set_up = format!("{imports} keep([{given}])");
+    for given in ["{}", "() => {}", "state", "make()"] {
+        let set_up = format!("{imports} keep([{given}]); make()");
         assert_eq!(
             early_and_late(&files, &set_up, "bump(all.kept[0])"),
             ["1"; 2],

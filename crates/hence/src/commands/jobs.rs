@@ -85,11 +85,15 @@ impl Failed {
             let text = hence_runtime::redact(json.to_string(), secrets);
             RawValue::from_string(text.clone()).or_else(|_| serde_json::value::to_raw_value(&text)).ok()
         };
-        let Stored { task, failure: Some(failure), .. } = Stored::parse(json)? else { return None };
+        let Stored { task, failure: Some(failure), progress } = Stored::parse(json)? else { return None };
         Some(Failed {
             id: id.into(),
             function: task.function,
-            args: raw(task.arguments)?,
+            args: raw(if progress.knows_secret.0 {
+                hence_runtime::NOT_SHOWN.into()
+            } else {
+                task.arguments
+            })?,
             user: task.user.map(|user| user.id.clone()),
             failed_ms: failure.at,
             error: failure.message,

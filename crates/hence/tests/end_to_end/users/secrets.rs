@@ -97,6 +97,7 @@ fn no_error_and_no_job_of_a_request_that_has_read_a_secret_shows_its_words() {
         export const note = mutation((ctx, copy) => { console.log(copy); throw new RangeError(copy); });
         export const pass = mutation((ctx, copy) => ctx.schedule(note, copy));
         export const plan = mutation((ctx) => ctx.schedule(pass, token(ctx)));
+        export const quote = query((ctx, text) => { throw new Error(`bad key ${text}`); });
         export const told = query((ctx) => { throw new AppError(token(ctx)); });"#;
     let mut client = cluster.deploy(&cluster.write_app("club", source));
     set_secret(&cluster, "TOKEN", "hunter2");
@@ -112,10 +113,30 @@ fn no_error_and_no_job_of_a_request_that_has_read_a_secret_shows_its_words() {
         cluster.refuses("call club told").contains("AppError: 2retnuh"),
         "its data is meant for the client"
     );
+    assert!(client.call("quote", json!("hunter2")).thrown().contains("bad key [secret TOKEN]"));
     client.call("plan", json!({})).ok();
     printed += &eventually("the job has failed", || {
         Some(cluster.run("logs club --lines 50"))
             .filter(|it| it.contains("RangeError") && it.contains("told: AppError"))
     });
     assert!(!printed.contains("2retnuh"), "{printed}");
+}
+
+#[test]
+fn a_failed_job_that_may_hold_a_secret_is_listed_without_its_arguments_and_data() {
+    let (cluster, _) = club();
+    let source = r#"import { AppError, mutation } from "hence";
+        export const refuse = mutation((ctx, copy) => { throw new AppError(copy); });"#;
+    cluster.deploy(&cluster.write_app("late", source));
+    // It is at its last try.
+    let line = crate::jobs::line_of_job(2, "refuse", json!("2retnuh"), 9)
+        .replace(r#""moves":0"#, r#""moves":0,"knows_secret":true"#);
+    std::fs::write(cluster.scratch.path().join("jobs.jsonl"), line).unwrap();
+    for command in ["scale late --max 0", "import late jobs.jsonl", "scale late --max 3"] {
+        cluster.run(command);
+    }
+    let listed = eventually("it has failed", || {
+        Some(cluster.run("jobs late --failed --json")).filter(|it| it.contains("refuse"))
+    });
+    assert!(listed.contains("AppError: [not shown") && !listed.contains("2retnuh"), "{listed}");
 }
