@@ -9,3 +9,5 @@
 **Test.** `a_sweep_in_the_slow_lane_keeps…` in `crates/hence/tests/end_to_end/index_upkeep.rs`.
 
 **Cost.** None.
+
+That test passed with this fix alone. Since [a late renewal runs again](../late-dates.md), it can no longer set its race up at level 2.

@@ -155,6 +155,11 @@ impl Client {
             request;
         let idempotency_key = idempotency_key.or_else(|| is_idempotent.then(crate::random_hex::<16>));
         let unknown = |problem: &str, key: &str| match is_idempotent {
+            true if problem.contains("certificate") => {
+                format!(
+                    "no gateway is trusted ({problem}): set HENCE_GATEWAY to their URL, and HENCE_AUTHORITY to their signer's file"
+                )
+            }
             true => format!("no gateway has answered ({problem})"),
             false => format!("the outcome is unknown ({problem}); call again with --idempotency-key {key}"),
         };

@@ -47,24 +47,15 @@ fn a_put_that_a_retired_key_drops_leaves_no_entry() {
 
 #[test]
 fn a_sweep_that_breaks_a_limit_is_divided_until_it_does_not() {
-    let (cluster, mut client) = serving(APP);
-    let source = format!(
-        r#"{APP}
-        export const large = mutation((ctx, id: string) => docs.put(ctx, id, {{ words: ["large"], text: "€" + "x".repeat(6_000_000) }}));"#
-    );
-    succeeds(cluster.command("deploy").arg(cluster.write_app("app", &source)));
-    write(&mut client, json!([["docs", "put", "small", { "words": ["private"] }]]));
-    eventually("its sweep", || (jobs(&cluster)["due"] == 0).then_some(()));
-    // One sweep has all the keys. By the time that it runs, their records take more than a call's memory.
-    let ids = Vec::from_iter((0..12).map(|id| format!("large{id}")));
-    cluster.run("jobs app --pause");
-    write(
-        &mut client,
-        ids.iter().map(String::as_str).chain(["small"]).map(|id| json!(["docs", "delete", id])).collect(),
-    );
-    ids.iter().for_each(|id| drop(client.call("large", json!(id)).ok()));
-    cluster.run("jobs app --resume");
-    eventually("the sweep", || (stored(&cluster, "byWord")[0] == json!(["large"])).then_some(()));
+    let wide = r#"const wide = (doc: any) => Array.from({ length: 60 }, (_, at) => ({ in: doc.words[0], by: `${at}`.padEnd(950) }));
+        for (const name of ["a", "b", "c", "d"]) index(name, docs, wide);"#;
+    let (cluster, mut client) = serving(&format!("{APP}{wide}"));
+    let ids = Vec::from_iter((0..25).map(|id| id.to_string()));
+    ids.iter().for_each(|id| write(&mut client, json!([["docs", "put", id, { "words": [id] }]])));
+    eventually("their sweeps", || (jobs(&cluster)["due"] == 0).then_some(()));
+    // One sweep has all these keys, and to remove their entries takes more than a request may write.
+    write(&mut client, ids.iter().map(|id| json!(["docs", "delete", id])).collect());
+    ["a", "d", "byWord"].iter().for_each(|index| await_no_entry(&cluster, index));
     assert!(!cluster.run("logs app").contains("error $sweep"));
 }
 
@@ -98,7 +89,7 @@ fn a_map_that_begins_a_new_life_loses_the_entries_of_its_last() {
 }
 
 #[test]
-fn the_sweeps_of_a_busy_record_leave_its_backlog_to_one() {
+fn a_busy_records_backlog_is_swept() {
     let (cluster, mut client) = serving(APP);
     cluster.run("jobs app --pause");
     for word in 0..200 {

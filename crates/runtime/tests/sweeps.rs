@@ -1,0 +1,43 @@
+//! What one run of an index's sweep does. This host schedules none for a put, so a record's dead entries pile up.
+
+mod support;
+
+use hence_jobs::Hidden;
+use hence_jobs::queue::Stored;
+use hence_lattice::{Family, Kind, Value};
+use support::App;
+
+/// How many lists have an entry, and the arguments of each job.
+fn state(app: &App) -> (usize, Vec<String>) {
+    let of = |family| {
+        app.host.values.iter().filter(move |((it, _), _)| *it == family).map(|(_, (value, _))| value)
+    };
+    let lists = of(Family::new("app", "$index/all/entries", Kind::Set));
+    let jobs = of(Hidden::Jobs.family("app")).flat_map(|bucket| match bucket {
+        Value::Map(jobs) => Vec::from_iter(jobs.page(None, 100).map(|(_, job)| Stored::parse(job).unwrap())),
+        _ => Vec::new(),
+    });
+    (
+        lists.filter(|list| matches!(list, Value::Set(members) if members.page(None, 1).count() > 0)).count(),
+        jobs.map(|job| job.task.arguments.to_string()).collect(),
+    )
+}
+
+#[test]
+fn the_sweeps_of_a_busy_record_leave_its_backlog_to_one() {
+    for puts in [20, 200] {
+        let mut app = App::new(
+            "import { index } from 'hence';
+             index('all', registers, (list) => [{ in: `${list}` }]);
+             export const put = mutation((ctx, list) => registers.put(ctx, 'busy', list));",
+        );
+        (0..puts).for_each(|list| drop(app.call("put", &list.to_string())));
+        (0..puts).for_each(|_| drop(app.call("$sweep", r#"{"family": "r", "keys": [["busy", null]]}"#)));
+        let (lists, jobs) = state(&app);
+        assert_eq!((lists, jobs.len()), (puts, 1));
+
+        app.host.now += 3000;
+        app.call("$sweep", &jobs[0]);
+        assert_eq!(state(&app), (1, jobs));
+    }
+}
