@@ -8,4 +8,7 @@
 
 **Test.** `an_index_is_built_again_wherever_its_constant_hides…` in `crates/hence/tests/end_to_end/index_builds.rs`.
 
-**Cost.** About 7 ms in a deploy, and in each start of an engine whose top level has used chance. Such an index is built once more by its next deploy. If its top level also uses chance, executors of 424dc34a refuse its puts, so do not deploy it in the middle of an upgrade.
+**Cost.** About 7 ms in a deploy, and in each start of an engine whose top level has used chance. Such an index is built once more by its next deploy.
+
+**A second independent test** found more hiding places, which the walk now takes: setters, computed names of globals, read-only additions, properties of built-in functions, symbols of one description, and -0.
+It also found that executors of 424dc34a refused the puts of an index with the new hash, if its top level used chance. So a deploy gives the old hash until the upgrade is finalised.

@@ -9,3 +9,5 @@
 **Test.** `a_reader_that_goes_on_from_an_imported_export…` in `crates/hence/tests/end_to_end/changes.rs`.
 
 **Cost.** An export of an app with a stream also reads the stream's rows, and its own files once more. 424dc34a refuses `streams.jsonl`, so leave that file out there.
+
+**A second independent test** gathered an export's parts in one folder, where their files of this name replaced each other. A part's file now has its number.

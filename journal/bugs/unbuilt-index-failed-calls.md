@@ -9,3 +9,6 @@
 **Test.** `deploys_that_add_change_and_drop_an_index_fail_no_call` and `a_call_that_needs_an_unbuilt_index…` in `crates/hence/tests/end_to_end/index_builds.rs`.
 
 **Cost.** A new refusal at level 2, and a new code, `index_not_built`.
+
+**A second independent test** found that this fix held up others. One such live query froze its client's whole batch, and 300 such jobs stayed first in line and kept all other jobs waiting for 30 s.
+Neither is refused now. A live query shows the error until the mark changes, and a job pauses as after any throw but never runs out of tries.

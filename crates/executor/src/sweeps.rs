@@ -24,6 +24,9 @@ const MAX_NEW_IDS: usize = 10_000;
 /// A request that dates more keys has sweeps schedule their jobs, so that its record stays small.
 const MAX_DATED_KEYS: usize = 1000;
 
+/// A job that waits for an index counts no more tries than this, and so comes every 8 s.
+const TRIES_FOR_AN_INDEX: u32 = 3;
+
 fn has_level_2() -> bool {
     level::reached() >= Some(Level(2))
 }
@@ -57,11 +60,22 @@ impl Job {
     }
 
     /// The refusal of a request that has failed after a page threw for an index that is not built. That is no fault of its own.
-    pub(crate) fn lack_of_index(&self, outcome: &Outcome) -> Option<Refusal> {
+    ///
+    /// Neither a live query nor a job is refused, as that would hold up the others. The first runs again when the index's mark changes.
+    /// The second waits as after any throw, but does not run out of tries.
+    pub(crate) fn lack_of_index(&mut self, outcome: &Outcome) -> Option<Refusal> {
         let has_failed = || matches!(Failure::of(outcome), Some(Failure::Error { .. }));
+        if !(self.run.reads.has_unbuilt_index.0 && self.is_request() && has_failed())
+            || self.scope.live.is_some()
+        {
+            return None;
+        }
+        if let Some(step) = &mut self.step {
+            step.progress.tries = step.progress.tries.min(TRIES_FOR_AN_INDEX);
+            return None;
+        }
         // A gateway of level 1 does much the same for this one.
-        let refusal = if has_level_2() { Refusal::IndexNotBuilt(Since(())) } else { Refusal::OtherCode };
-        (self.run.reads.has_unbuilt_index.0 && self.is_request() && has_failed()).then_some(refusal)
+        Some(if has_level_2() { Refusal::IndexNotBuilt(Since(())) } else { Refusal::OtherCode })
     }
 
     fn is_sweep(&self) -> bool {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hence_lattice::Text;
+use hence_wire::level::{self, Level};
 use hence_wire::map::{CodeId, Manifest};
 use hence_wire::message::admin::{Declined, Edit};
 use hence_wire::message::invoke::Bundle;
@@ -44,7 +45,13 @@ impl Deploy {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let (app, purpose) =
             (app_in(&self.folder)?, Purpose::Serving { allow_loss: self.consent.families() });
-        deploy(cluster, &app, super::bundle::bundle(&self.folder)?, purpose).map(print)
+        let mut code = super::bundle::bundle(&self.folder)?;
+        // At level 1 an index has another definition, and the level was not known until now.
+        if !code.1.indexes.is_empty() && cluster.controllers_map()?.level == Level(1) {
+            level::reach(Level(1));
+            code = super::bundle::bundle(&self.folder)?;
+        }
+        deploy(cluster, &app, code, purpose).map(print)
     }
 }
 

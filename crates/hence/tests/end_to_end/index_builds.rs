@@ -22,6 +22,7 @@ fn app(name: &str, words: &str) -> String {
         export const find = query(ids);
         export const findElsewhere = query((ctx, word: string) => ctx.call(find, word, {{ affinity: ctx.uuid() }}));
         export const findOrNot = query((ctx, word: string) => ids(ctx, word).catch(() => "not now"));
+        export const buyLater = mutation((ctx, word: string) => ctx.schedule(buy, word));
         export const buy = mutation(async (ctx, word: string) => (sold.add(ctx, "all", (await ids(ctx, word)).length), sold.get(ctx, "all")));"#
     )
 }
@@ -57,6 +58,18 @@ fn an_index_is_built_again_wherever_its_constant_hides_and_only_if_that_changes(
         ),
         format!(
             "const test = [Number.isNaN, isNaN][4 - LEAST], words = (text: any) => {longer}(test('x' as any) ? 3 : 4));"
+        ),
+        format!(
+            "class Box {{ n = 0; set it(_: any) {{ this.n = LEAST; }} }} const words = (text: any) => {{ const box = new Box(); box.it = 1; return {longer}box.n); }};"
+        ),
+        format!(
+            "(globalThis as any).rate_a = LEAST; const words = (text: any) => {longer}(globalThis as any)['rate_' + text[0]]);"
+        ),
+        format!(
+            "Object.defineProperty(Math.round, 'LIMIT', {{ value: LEAST }}); const words = (text: any) => {longer}(Math.round as any).LIMIT);"
+        ),
+        format!(
+            "const [a, b] = [Symbol(), Symbol()], it = [a, b][4 - LEAST], words = (text: any) => {longer}(it === a ? 4 : 3));"
         ),
         "import { words } from './words.cjs';".into(),
     ];
@@ -111,6 +124,10 @@ fn a_call_that_needs_an_unbuilt_index_is_refused_for_now_and_a_controller_finish
 
     assert_eq!(client.call("findOrNot", json!("word")).ok(), "not now");
     assert_eq!(client.send("buy", "first", json!("word")).ok(), 1);
+    // A live query has an outcome, and a job a later date, so neither holds up others.
+    assert_eq!(client.live("find", "0", "", json!("word")).status, 422);
+    client.call("buyLater", json!("none")).ok();
+    eventually("the job's pause", || (jobs(&cluster)["later"] == 1).then_some(()));
     assert_eq!(client.post("buy", Some("second"), br#""word""#).unwrap().body["code"], "index_not_built");
     client.call("put", json!({ "id": "bad", "text": "mended" })).ok();
     eventually("the build", || (client.call("findOrNot", json!("word")).ok() == json!(["a"])).then_some(()));
@@ -177,4 +194,22 @@ fn a_deploy_that_only_the_controllers_refuse_leaves_the_live_index_built() {
     assert_eq!(client.call("findOrNot", json!("word")).ok(), json!(["a"]));
     cluster.run("down");
     succeeds(Command::new("umount").arg("-l").arg(&registry));
+}
+
+#[test]
+fn at_level_1_an_index_has_the_definition_that_the_release_before_computes() {
+    let cluster = Cluster::unstarted();
+    let source = r#"import { index, query, register } from "hence";
+        const least = new Number(4);
+        index("all", register("posts"), () => [{ in: `${least}` }]);
+        export const one = query(() => 1);"#;
+    let definition = |level: &str, least: &str| {
+        let folder = cluster.write_app("app", &source.replace('4', least));
+        let code = succeeds(crate::harness::hence().args(["bundle", "--level", level]).arg(folder));
+        serde_json::from_str::<serde_json::Value>(&code).unwrap()["Ok"][1]["indexes"]["all"]["definition"]
+            .as_u64()
+            .unwrap()
+    };
+    assert_eq!(definition("1", "3"), definition("1", "4"));
+    assert_ne!(definition("2", "3"), definition("2", "4"));
 }

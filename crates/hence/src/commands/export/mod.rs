@@ -112,6 +112,7 @@ impl Export {
             draft.streams.path(),
             draft.folder.path(),
             draft.date.as_millis() as u64,
+            self.part.map(|(part, _)| part),
         )?;
         draft.outputs.iter().try_for_each(|(folder, _)| File::open(folder)?.sync_all())?;
         let named =

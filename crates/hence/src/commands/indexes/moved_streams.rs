@@ -46,7 +46,7 @@ pub fn families(manifest: &Manifest, namespace: &str) -> BTreeMap<Family, Text> 
 }
 
 /// Adds a file to an `export` with this `date`, if it needs one. `hidden` is a folder with the lines of the streams' [`families`].
-pub fn write(manifest: &Manifest, hidden: &Path, export: &Path, date: u64) -> Result<()> {
+pub fn write(manifest: &Manifest, hidden: &Path, export: &Path, date: u64, part: Option<u32>) -> Result<()> {
     #[derive(Deserialize)]
     struct Set {
         family: Text,
@@ -88,7 +88,9 @@ pub fn write(manifest: &Manifest, hidden: &Path, export: &Path, date: u64) -> Re
     if lines.is_empty() {
         return Ok(());
     }
-    let mut file = BufWriter::new(File::create_new(export.join("streams.jsonl"))?);
+    // The files of an export's parts may be gathered in one folder.
+    let name = part.map_or("streams.jsonl".into(), |part| format!("streams-{part}.jsonl"));
+    let mut file = BufWriter::new(File::create_new(export.join(name))?);
     for ids in lines {
         writeln!(file, r#"{{"exported":{date},"stream":{}}}"#, serde_json::to_string(&ids)?)?;
     }

@@ -13,6 +13,7 @@
   const PASSED_OVER = new Set(/** @type {unknown[]} */ (["console", "getRandomValues"]));
   /** Built-in properties that hold no function of their own name. */
   const STANDARD = /^(length|name|message|prototype|constructor|globalThis|undefined|NaN|Infinity|trimLeft|trimRight|toGMTString|keys)$/;
+  const CONSTANT = /^(E|PI|LN2|LN10|LOG2E|LOG10E|SQRT2|SQRT1_2|EPSILON|(MAX|MIN)_(VALUE|SAFE_INTEGER)|\w+_INFINITY|BYTES_PER_ELEMENT|\w+_ERR)$/;
   /** The engine may use these though no code names them. */
   const IMPLICIT = ["toString", "valueOf", "toJSON", "join", "next", "return", "exec", "flags"];
 
@@ -38,9 +39,9 @@
         namesakes.set(key, (namesakes.get(key) ?? new Map()).set(value, place));
       }
       if (isObject(value) && (key === "prototype" || NAMESPACES.includes(String(key)))) builtIns.add(value);
-      else if (isPlatforms(held) && (get || isStandard || held.name === key || !isNative(held))) builtIns.add(holder === globalThis ? held : holder);
+      else if (isPlatforms(held) && (get || isStandard || held.name === key || !isNative(held))) builtIns.add(held);
       else if (typeof held === "function") additions.push([key, held, holder === globalThis]);
-      else if (!isStandard && (writable || (holder !== Symbol && !/^[A-Z_\d]+$/.test(key)))) additions.push([key, held, holder === globalThis]);
+      else if (!isStandard && (writable || (holder !== Symbol && !CONSTANT.test(key)))) additions.push([key, held, holder === globalThis]);
     }
   }
 
@@ -58,6 +59,9 @@
 
   /** What a value holds behind its methods, given the objects that could be a weak collection's keys. @type {(value: any, keys: any[]) => unknown[]} */
   const insideOf = (value, keys) => {
+    for (const type of /** @type {any[]} */ ([Map, Set])) {
+      if (is(value, type, "size") && value.forEach !== type.prototype.forEach) return [...type.prototype.entries.call(value)].flat();
+    }
     if (is(value, WeakMap, "has")) return keys.filter(WeakMap.prototype.has, value).flatMap((key) => [key, WeakMap.prototype.get.call(value, key)]);
     if (is(value, WeakSet, "has")) return keys.filter(WeakSet.prototype.has, value);
     if (typeof value === "function") {
@@ -75,7 +79,18 @@
     const queue = [];
     /** The names that the code could look up, the globals that it names outright, and the modules that it could run. */
     const mentioned = new Set(IMPLICIT), named = new Set(), lateModules = new Set();
+    /** What the first part spells ambiguously or leaves out, each after its place in the walk. @type {[place: number, value: unknown][]} */
+    const blurred = [], symbols = new Map();
+    let place = 0;
     const name = (/** @type {unknown} */ value) => {
+      place++;
+      if (value === globalThis) mentioned.add("globalThis");
+      if (Object.is(value, -0)) blurred.push([place, "-0"]);
+      if (typeof value === "symbol") {
+        const alike = symbols.get(value.description) ?? [];
+        symbols.set(value.description, alike.includes(value) ? alike : [...alike, value]);
+        if (alike.length > 0 && alike[0] !== value) blurred.push([place, symbols.get(value.description).indexOf(value)]);
+      }
       if (typeof value === "string") mentioned.add(value);
       if (!isObject(value)) return `${typeof value} ${JSON.stringify(String(value))}`;
       if (!numbers.has(value)) numbers.set(value, queue.push(value));
@@ -111,29 +126,38 @@
         else if (is(value, Date, "getTime")) lines.push(`${value.getTime()}`);
         else if (is(value, ArrayBuffer, "byteLength")) lines.push(new Uint8Array(value).join());
         for (const key of Reflect.ownKeys(value)) {
-          const { value: own, get } = Object.getOwnPropertyDescriptor(value, key) ?? {};
+          const { value: own, get, set } = Object.getOwnPropertyDescriptor(value, key) ?? {};
           lines.push(name(key), name(get ?? own));
+          if (set && !isPlatforms(set)) blurred.push([place, set]);
         }
       }
     };
     walk();
-    const plain = lines, told = new Set();
+    const plain = lines, told = new Set(), taken = new Set(), sizes = new Map();
     lines = [];
     /** Gives whether it is news. */
     const tell = (/** @type {string} */ line) => told.size < told.add(line).size && lines.push(line) > 0;
     // Each of these may lead to more of the others.
-    for (let before = -1; before < lines.length; walk()) {
+    for (let before = -1; before < lines.length || blurred.length > 0; walk()) {
       before = lines.length;
+      for (const [at, value] of blurred.splice(0)) tell(`${at} is ${name(value)}`);
       for (const module of lateModules) if (tell(codeOf(module)) && module) readCode(codeOf(module));
-      for (const [key, value, isGlobal] of additions) {
-        // Polyfills replace that one to hide themselves, and keep random names behind it.
-        const isUsed = (typeof key === "symbol" ? !isGlobal : mentioned.has(key)) && value !== Function.prototype.toString;
-        if (isUsed && !(isGlobal && named.has(key))) tell(`${name(key)}: ${name(value)}`);
+      for (const addition of additions) {
+        const [key, value, isGlobal] = addition;
+        // Code that holds the global object can compute any name. Polyfills keep random ones under `__`, and behind `toString`.
+        const mayBeComputed = isGlobal && mentioned.has("globalThis") && !String(key).startsWith("__");
+        const isUsed = (typeof key === "symbol" ? !isGlobal : mentioned.has(key) || mayBeComputed) && value !== Function.prototype.toString;
+        if (isUsed && !(isGlobal && named.has(key)) && !taken.has(addition)) {
+          taken.add(addition);
+          tell(`${name(key)}: ${name(value)}`);
+        }
       }
-      const known = [...numbers.keys()];
+      const known = [...numbers.keys()], keys = [...new Set([...known, ...builtIns])];
       for (const value of known) {
-        const inside = insideOf(value, known);
-        if (inside.length > 0) tell(`${name(value)} has ${inside.map(name).join()}`);
+        const inside = insideOf(value, keys);
+        if (inside.length <= (sizes.get(value) ?? 0)) continue;
+        sizes.set(value, inside.length);
+        tell(`${name(value)} has ${inside.map(name).join()}`);
       }
     }
     return [plain, lines].map((it) => it.join("\n").toWellFormed());

@@ -3,6 +3,7 @@
 use hence_jobs::Hidden;
 use hence_lattice::{Family, Kind};
 use hence_wire::index as names;
+use hence_wire::level::{self, Level};
 use hence_wire::map::{Declaration, Manifest};
 
 use super::{Index, Listing, load};
@@ -64,8 +65,10 @@ pub fn add_to(engine: &Engine, manifest: &mut Manifest) -> Attempt<()> {
     let (all, mut definer) =
         (engine.declarations.borrow().indexes.all.clone(), Definer { engine, describe: None });
     for index in all {
-        let [defined, _] = definer.define(&index)?;
-        manifest.indexes.insert(index.name.clone(), defined);
+        let [defined, at_level_1] = definer.define(&index)?;
+        // Its executors compare the definition with their own.
+        let is_level_1 = level::reached() == Some(Level(1));
+        manifest.indexes.insert(index.name.clone(), if is_level_1 { at_level_1 } else { defined });
         if let Listing::Changes(shards) = index.listing {
             manifest
                 .families
