@@ -60,8 +60,8 @@ Deploys then changed a computed guard's value and removed two paths. Each of 420
 
 `hence-check` now retries one route's requests through its faults and deploys. Against 424dc34a, 27 of its 192 checks of that failed in one run.
 
-An independent test then found three bugs in this change: [a refusal beside a success](bugs/copies-get-a-refusal-and-a-success.md),
-[a guard that was gained before an import](bugs/gained-guard-retry-after-import.md), and [patterns that the old build cannot load](bugs/head-and-catch-all-routes.md).
+An independent test then found four bugs in this change: [a refusal beside a success](bugs/copies-get-a-refusal-and-a-success.md),
+[a guard that was gained before an import](bugs/gained-guard-retry-after-import.md), [an importer at level 1](bugs/route-retry-in-an-unfinalised-importer.md), and [patterns that the old build cannot load](bugs/head-and-catch-all-routes.md).
 
 ## What is left
 

@@ -148,3 +148,12 @@ fn a_guarded_route_looks_for_the_imported_mark_of_what_level_1_saved_under_no_gu
         assert!(attempts(retry)[0].marks.contains(&Claim::mark("app", unguarded)), "{function}, {key}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it is applied again")]
+fn known_issue_a_routes_receipt_of_level_1_is_missed_once_the_route_has_gained_an_access() {
+    let [_, (_, ada), (_, unchecked)] = callers();
+    let first = attempts(request(ROUTES[0], KEYS[0], unchecked, None))[0].claim.key;
+    let retry = attempts(request(ROUTES[0], KEYS[0], ada.clone(), Some(route_key(&ada, KEYS[0]))));
+    assert!(retry.iter().any(|it| it.claim.key == first || it.marks.contains(&first)), "it is applied again");
+}

@@ -16,6 +16,7 @@ use anyhow::Result;
 use hence_causal::Time;
 use hence_lattice::Text;
 use hence_store::import::BadLine;
+use hence_wire::level::Level;
 use hence_wire::map::Role;
 use hence_wire::message::admin::{Edit, Status};
 use serde::Deserialize;
@@ -29,6 +30,8 @@ const START: &[u8] = br#"{"exported""#;
 /// A later date is refused, as nothing can undo it, and no dated key would be taken until it had come.
 const MAX_AHEAD: Duration = Duration::from_secs(60);
 const AHEAD: &str = "this export is dated in the future: check the clocks of both machines, and `hence clock` of both clusters";
+const LATER_LEVEL: &str =
+    "this cluster would not know retries with these keys: run `hence upgrade finalise` on it first";
 const LOOK_AT_TIME_EVERY: Duration = Duration::from_millis(50);
 const MAX_NAMESPACE_BYTES: usize = 256;
 pub const LEDGERS_HEAR_WITHIN: Duration = Duration::from_secs(60);
@@ -43,6 +46,8 @@ struct Header {
     used: Vec<UsedKey>,
     #[serde(default)]
     apps: Vec<Text>,
+    /// The least at which a cluster looks for those keys by these hashes.
+    level: Option<Level>,
     stream: Option<moved_streams::Ids>,
 }
 
@@ -51,6 +56,7 @@ struct Header {
 pub struct ExportDate {
     /// What cluster time was at some moment, if that is known.
     clock: Option<(Time, Instant)>,
+    level: Level,
     read: AtomicU64,
     applied: AtomicU64,
     /// The cluster time that must be reached, and the last that was.
@@ -65,7 +71,7 @@ pub struct ExportDate {
 impl ExportDate {
     pub fn new(status: &Status) -> ExportDate {
         let clock = status.date.map(|date| (date.max(status.frontier), Instant::now()));
-        ExportDate { clock, ..ExportDate::default() }
+        ExportDate { clock, level: status.map.level, ..ExportDate::default() }
     }
 
     /// Notes the headers among some lines, and blanks them. There are several if exports have been concatenated.
@@ -77,6 +83,9 @@ impl ExportDate {
                 let bad = |why| BadLine { index: memchr::memchr_iter(b'\n', before).count() as u64, why };
                 let header = parse_header(&rest[..end], self.clock.map(|(time, then)| time + then.elapsed()))
                     .map_err(bad)?;
+                if header.level > Some(self.level) {
+                    return Err(bad(LATER_LEVEL.into()));
+                }
                 self.time.fetch_max(header.exported.max(header.time), SeqCst);
                 self.read.fetch_max(header.exported, SeqCst);
                 self.used

@@ -4,6 +4,7 @@
 //! ledger, and has its app look for its keys under those namespaces too, so that a retry gets 410. Some receipts do not
 //! say [whose they are](owner), so those are listed too, and no outcome is. No other app finds the marks.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use hence_causal::{LedgerId, Time, View};
 use hence_executor::owner;
 use hence_lattice::Text;
 use hence_wire::Message;
+use hence_wire::failure::Failure;
 use hence_wire::message::admin::{Edit, Status};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::invoke::Outcome;
@@ -57,8 +59,18 @@ pub fn write(receipts: &[Receipt], namespaces: &[Text], exported: u64, out: &mut
             Some(UsedKey { key: Uuid::from_u128(key), _guard: None, date })
         });
     let apps = serde_json::to_string(namespaces)?;
+    // Level 1 has other names for strangers' requests to routes, if their keys can be guessed.
+    let of_strangers =
+        receipts.iter().filter(|it| it.claim.is_salted() && Failure::is_among_strangers(&it.outcome));
+    let of_level_2 = BTreeSet::from_iter(of_strangers.map(|it| it.claim.without_secret()));
     for keys in Vec::from_iter(used).chunks(KEYS_AT_ONCE) {
-        writeln!(out, r#"{{"exported":{exported},"apps":{apps},"used":{}}}"#, serde_json::to_string(keys)?)?;
+        let level =
+            if keys.iter().any(|it| of_level_2.contains(&it.key.as_u128())) { r#","level":2"# } else { "" };
+        writeln!(
+            out,
+            r#"{{"exported":{exported}{level},"apps":{apps},"used":{}}}"#,
+            serde_json::to_string(keys)?
+        )?;
     }
     Ok(())
 }

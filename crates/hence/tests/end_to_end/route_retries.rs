@@ -261,6 +261,7 @@ fn a_retry_applies_nothing_after_a_restore_or_an_import_and_another_deploy() {
     old.cluster.back_up();
     let applied = Vec::from_iter(tries("moving", false).into_iter().map(|it| (old.apply(&it), it)));
     let (used_keys, _) = export(&old);
+    assert!(std::fs::read_to_string(&used_keys).unwrap().contains(r#""level":2"#));
     old.cluster.wait_until_backed_up();
     let renamed = "'/accounts/:id/pay', {}";
 

@@ -126,6 +126,9 @@ fn a_cluster_of_424dc34a_opens_whole_before_and_after_it_is_finalised() {
     let routes = "import { route } from 'hence'; export const a = route.get('/:a', () => {}), b = route.get('/*b', () => {});";
     let for_level_2 = cluster.write_app("hooks", routes);
     assert!(crate::harness::fails(cluster.command("deploy").arg(&for_level_2)).contains("upgrade finalise"));
+    fs::write(cluster.scratch.path().join("keys"), r#"{"exported":1,"level":2,"apps":[],"used":[]}"#)
+        .unwrap();
+    assert!(cluster.refuses("import contract keys").contains("upgrade finalise"));
 
     cluster.run_until_it_succeeds("upgrade finalise");
     cluster.deploy(&for_level_2);
