@@ -57,7 +57,10 @@ impl Date {
     /// Takes the date in one controller's pulse, if it has one. Its vote counts for `life`.
     pub fn hear(&mut self, from: Peer, pulse: &Pulse, life: Duration, own_wall: Time, now: Moment) {
         if let Some(bounds) = pulse.date_bounds {
-            let read_after = Moment(pulse.asked.0.saturating_sub(bounds.age.as_micros() as u64));
+            // A controller whose date is behind may have missed a pause, and then its readings are that much older than it says.
+            let latest = Some(pulse.date + now.since(pulse.asked)).filter(|_| pulse.date > Time::ZERO);
+            let missed = self.at(now).zip(latest).map_or(Duration::ZERO, |(own, latest)| own.since(latest));
+            let read_after = Moment(pulse.asked.0.saturating_sub((bounds.age + missed).as_micros() as u64));
             if self.bounds.is_none_or(|newest| read_after > newest.read_after) {
                 // The pulse may be late, so the clocks may have gone on by as much as its round trip.
                 let bounds = DateBounds { high: bounds.high + now.since(pulse.asked), ..bounds };
@@ -129,6 +132,14 @@ mod tests {
         (1..=3)
             .for_each(|from| date.hear(Peer::Caller(from), &pulse(NEW, Moment(0)), LIFE, Time::ZERO, thawed));
         assert_eq!(date.at(thawed), Some(NEW + 3 * LIFE));
+    }
+
+    #[test]
+    fn bounds_from_a_controller_that_has_missed_a_pause_do_not_pass_for_new() {
+        let (mut date, later) = (after(&[(1, OLD), (2, OLD), (3, OLD)]), Moment(0) + 9 * LIFE);
+        let date_bounds = Some(DateBounds { low: OLD, high: OLD, age: Duration::ZERO });
+        date.hear(Peer::Caller(1), &Pulse { date_bounds, ..pulse(OLD, later) }, 10 * LIFE, Time::ZERO, later);
+        assert_eq!(date.bounds_since(Moment(0) + LIFE, later), None);
     }
 
     #[test]

@@ -19,6 +19,7 @@ pub fn kinds(random: &mut Random) -> Vec<(&'static str, Fault)> {
     random.shuffle(&mut kinds);
     kinds.truncate(random.pick(&[1, 2, 5]));
     kinds.push(("stop a gateway and its clocks", Nemesis::pause_unseen));
+    kinds.push(("stop a controller and its clocks", Nemesis::pause_controller_unseen));
     kinds.push(("replace a serving machine", Nemesis::replace_serving_machine));
     kinds
 }
@@ -37,6 +38,7 @@ pub fn kinds_with_brokers(random: &mut Random) -> Vec<(&'static str, Fault)> {
     kinds.truncate(random.pick(&[1, 2, 4, 7]));
     kinds.push(("replace a serving machine", Nemesis::replace_serving_machine));
     kinds.push(("stop a gateway and its clocks", Nemesis::pause_unseen));
+    kinds.push(("stop a controller and its clocks", Nemesis::pause_controller_unseen));
     kinds.push(("add or revoke a key", Nemesis::edit_keys));
     kinds
 }

@@ -71,6 +71,21 @@ impl Nemesis {
         Some(())
     }
 
+    /// Pauses a controller so that neither of its clocks shows it. It wakes with an old date, map and list of leases, and takes them for new.
+    pub(super) fn pause_controller_unseen(&mut self, cluster: &mut Cluster) -> Option<()> {
+        let node = self.choose(cluster.nodes_with(Role::Controller))?;
+        if cluster.unaware_host().is_some() || cluster.nodes[node].roles.contains_key(&Role::Gateway) {
+            return None;
+        }
+        let (host, lease) = (cluster.nodes[node].host, cluster.map().settings.lease);
+        let length = lease + self.length();
+        cluster.world.pause(host);
+        cluster.unaware = Some((host, cluster.world.now() + length + 2 * lease));
+        self.plan(cluster, length, Action::ResumeUnaware(host));
+        self.plan(cluster, length + 2 * lease, Action::SetWallClock(host));
+        Some(())
+    }
+
     /// For a ledger or a store, this is a slow disk. A store's sender thread is slow too, and half the time a ledger's.
     pub(super) fn slow(&mut self, cluster: &mut Cluster) -> Option<()> {
         let node = self.any_node(cluster);
