@@ -6,8 +6,10 @@
 
 **Cause.** Only a deadline by that controller's own clock stopped a late edit.
 
-**Fix.** A controller declines an edit if the map has gained one that may have been sent later. The swap is conditional on that map, so no pause can come between the check and the write. A command that is still running sends its edit again at once. A controller makes its own edits in the order in which they were sent, so those do not hold each other up.
+**Fix.** The map notes the subject of each recent edit, such as one app's code or one secret. A controller declines an edit if another on its subject has been made since it was sent. The swap is conditional on that map, so no pause can come between the check and the write. A command that is still running sends its edit again at once.
 
-**Test.** `rule_84_an_edit_that_has_sat_out_an_unseen_pause_does_not_undo_a_later_one`.
+**What failed first.** The first form declined an edit for any later one, which needed no new field. A deploy beside eight loops of other commands then took up to 7 s, against 0.2 s. Making each controller's edits in order mended that on loopback. But an independent test sent 2 MB of code over a link of 10 Mbit/s, beside one `hence scale` a second, and the deploy never got through.
 
-**Cost.** Commands that run at the same time through different controllers are sent more than once.
+**Tests.** `rule_84_an_edit_that_has_sat_out_an_unseen_pause_does_not_undo_a_later_one` and `a_deploy_is_declined_only_for_a_later_change_to_the_same_apps_code`.
+
+**Cost.** Commands that change the same thing at the same time are sent more than once. The map is about 1 KB larger, so an upgraded cluster has the fix once it is finalised.

@@ -154,7 +154,6 @@ impl ControllerState {
         self.liveness.adopt(&map, io.now());
         self.fleet.reconsider();
         self.retirements.adopt(&map, io.now());
-        self.edit_queue.follow(&map, io.now());
         self.council = map.with_role(Role::Controller).map(|(node, _)| node).collect();
         hence_wire::level::reach(map.level);
         self.map = map;

@@ -1,16 +1,16 @@
 //! Operators' edits, on their way from a connection to every gateway's map.
 //!
-//! Invariant: **an edit that its command has given up never follows a later one** (rule 84). A deadline cannot ensure that, as this
-//! machine's clock may miss a pause. So an edit is declined if one that may have been sent after it has been made first. A command that
-//! is still there sends it again.
+//! Invariant: **an edit that its command has given up never undoes a later one** (rule 84). A deadline cannot ensure that, as this
+//! machine's clock may miss a pause. So an edit is declined if another on the same [subject](Edit::subject) has been made since it was
+//! sent. A command that is still there sends it again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hence_registry::{Registry, Request};
 use hence_wire::import::ImportEdit;
-use hence_wire::map::{CodeId, Map, NodeId, Role};
+use hence_wire::level::{Level, Since};
+use hence_wire::map::{CodeId, Map, NodeId, RecentEdits, Role};
 use hence_wire::message::admin::{Admin, Declined, Edit, Reply, Ticket};
 use hence_wire::{Io, Moment, Peer};
 
@@ -21,7 +21,7 @@ const MAX_PENDING: usize = 256;
 const REMEMBERED: usize = 64;
 pub const EDIT_TIMEOUT: Duration = Duration::from_secs(8);
 /// Why an edit is declined that has not been made, and may be sent again at once.
-pub const OVERTAKEN: &str = "another change has been made since this was sent";
+pub const OVERTAKEN: &str = "another command has changed the same thing since this was sent";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -45,9 +45,8 @@ struct Pending {
     from: Peer,
     id: u64,
     edit: Edit,
+    /// It had not been carried out by the version `after`, which rises as this controller learns so.
     ticket: Option<Ticket>,
-    /// It had not been carried out by this version, which rises from its ticket's as this controller learns so.
-    undone_in: u64,
     /// For a deploy, its code.
     code: Option<CodeId>,
     is_stored: bool,
@@ -59,16 +58,6 @@ impl Pending {
     /// Joins, and the ends of an import's parts, come by the thousand. They are told from later edits by what they say.
     fn is_remembered(&self) -> bool {
         !matches!(self.edit, Edit::Join(_) | Edit::Import(ImportEdit::Begin { .. } | ImportEdit::End { .. }))
-    }
-
-    /// Whether it is made in its turn among the others that are. It would be declined if a later one went first.
-    fn keeps_its_place(&self) -> bool {
-        self.ticket.is_some() && self.is_remembered()
-    }
-
-    /// Whether later edits wait for it, as it needs only the registry's answer to go on.
-    fn holds_up_others(&self) -> bool {
-        self.keeps_its_place() && matches!(self.stage, Stage::Unread | Stage::Reading | Stage::Storing)
     }
 
     /// Whether its caller would not know to make it again. A node that finds itself missing joins again, and an import
@@ -96,34 +85,31 @@ impl Pending {
         }
     }
 
-    /// Rule 84. Whether it has been carried out already, by this controller or another.
+    /// Rule 84. Whether it has been carried out already, by this controller or another. It is declined if it may be too late.
     fn is_done(&mut self, map: &Map) -> Result<bool, Declined> {
         let is_remembered = self.is_remembered();
-        let Some(ticket) = self.ticket.filter(|_| is_remembered) else { return Ok(false) };
+        let Some(ticket) = self.ticket.as_mut().filter(|_| is_remembered) else { return Ok(false) };
         if matches!(self.stage, Stage::Spreading(_))
             || map.recent_edits.done.iter().any(|&(id, _)| id == ticket.id)
         {
             return Ok(true);
         }
-        if map.recent_edits.forgotten > self.undone_in {
+        if map.recent_edits.forgotten > ticket.after {
             let reason = "outcome unknown: many other changes have been made since this was sent; look, then try again";
             return Err(Declined::Invalid(reason.into()));
         }
-        self.undone_in = self.undone_in.max(map.version);
-        Ok(false)
-    }
-
-    /// Declines it if the map has an edit that may have been sent later.
-    fn check_order(&self, map: &Map, sent_by: &BTreeMap<u64, Moment>) -> Result<(), Declined> {
-        let Some(ticket) = self.ticket.filter(|_| self.is_remembered()) else { return Ok(()) };
-        let may_be_later = |&(id, version): &(u64, u64)| {
-            version > ticket.after && sent_by.get(&id).is_none_or(|&moment| moment > ticket.sent_after)
-        };
-        if map.recent_edits.done.iter().any(may_be_later) {
-            Err(Declined::NotNow(OVERTAKEN.into()))
-        } else {
-            Ok(())
+        let subject = self.edit.subject();
+        if map
+            .recent_edits
+            .subjects
+            .0
+            .iter()
+            .any(|&(other, version)| version > ticket.after && other.overlaps(subject))
+        {
+            return Err(Declined::NotNow(OVERTAKEN.into()));
         }
+        ticket.after = ticket.after.max(map.version);
+        Ok(false)
     }
 
     /// Rule 311. The map that the ledger nodes must have before `draft` may follow it, if its code keeps more of a feed.
@@ -135,11 +121,14 @@ impl Pending {
 
     /// Has the map remember it, even if it changed nothing: a copy that came later might.
     fn note_in(&self, draft: &mut Map) {
-        let recent = &mut draft.recent_edits;
-        let ticket = self.ticket.filter(|_| self.is_remembered());
-        recent.done.extend(ticket.map(|ticket| (ticket.id, draft.version + 1)));
-        if recent.done.len() > REMEMBERED {
-            (_, recent.forgotten) = recent.done.remove(0);
+        let Some(ticket) = self.ticket.filter(|_| self.is_remembered()) else { return };
+        let (RecentEdits { done, forgotten, subjects: Since(subjects) }, version) =
+            (&mut draft.recent_edits, draft.version + 1);
+        done.push((ticket.id, version));
+        subjects.extend((draft.level > Level::FIRST).then(|| (self.edit.subject(), version)));
+        if done.len() > REMEMBERED {
+            (_, *forgotten) = done.remove(0);
+            subjects.drain(..subjects.len().saturating_sub(REMEMBERED));
         }
     }
 }
@@ -158,10 +147,7 @@ pub struct Spread<'a> {
 
 #[derive(Default)]
 pub struct EditQueue {
-    /// In the order in which they were sent.
     pending: Vec<Pending>,
-    /// For each edit that the map remembers, a moment by which its command had begun.
-    sent_by: BTreeMap<u64, Moment>,
 }
 
 pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io) {
@@ -186,20 +172,7 @@ impl EditQueue {
         // The deadline runs from its sending, as it may have lain in a socket. A moment that is yet to come is another clock's.
         let sent = ticket.map_or(now, |ticket| ticket.sent_after);
         let (stage, deadline) = (Stage::Unread, if sent <= now { sent + EDIT_TIMEOUT } else { now });
-        let undone_in = ticket.map_or(0, |ticket| ticket.after);
-        let place = self.pending.partition_point(|other| other.deadline <= deadline);
-        let pending = Pending { from, id, edit, ticket, undone_in, code, is_stored: false, stage, deadline };
-        self.pending.insert(place, pending);
-    }
-
-    /// Notes the edits that a new map has. Of one that is in this queue, it knows more than that it has been sent by now.
-    pub fn follow(&mut self, map: &Map, now: Moment) {
-        let tickets = || self.pending.iter().filter_map(|pending| pending.ticket);
-        let sent_by = |id| {
-            let own = || tickets().filter(|it| it.id == id).map(|it| it.sent_after).min();
-            self.sent_by.get(&id).copied().or_else(own).unwrap_or(Moment(now.0 + 1))
-        };
-        self.sent_by = map.recent_edits.done.iter().map(|&(id, _)| (id, sent_by(id))).collect();
+        self.pending.push(Pending { from, id, edit, ticket, code, is_stored: false, stage, deadline });
     }
 
     /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
@@ -276,7 +249,7 @@ impl EditQueue {
         registry: &mut dyn Registry,
         io: &mut dyn Io,
     ) -> Option<Map> {
-        let (mut chosen, mut is_held_up) = (None, false);
+        let mut chosen = None;
         self.pending.retain_mut(|pending| {
             match pending.is_done(map) {
                 Ok(false) => {}
@@ -288,16 +261,11 @@ impl EditQueue {
                 }
             }
             // After a pause, its caller may have gone on to later commands that this would undo.
-            if chosen.is_some() || io.now() >= pending.deadline || (is_held_up && pending.keeps_its_place()) {
-                return true;
-            }
-            if pending.stage != Stage::Ready {
-                is_held_up |= pending.holds_up_others();
+            if pending.stage != Stage::Ready || chosen.is_some() || io.now() >= pending.deadline {
                 return true;
             }
             let mut draft = map.clone();
-            let verdict = (pending.check_order(map, &self.sent_by))
-                .and_then(|()| edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid))
+            let verdict = (edits::apply(&pending.edit, &mut draft).map_err(Declined::Invalid))
                 .and_then(|()| pending.check_precedence(map))
                 .and_then(|()| edits::check_the_living(&pending.edit, map, &draft, is_up));
             if let Err(declined) = verdict {
@@ -320,7 +288,6 @@ impl EditQueue {
             } else if council_may_change || draft.has_controllers_of(map) {
                 (pending.stage, chosen) = (Stage::Swapping, Some(draft));
             }
-            is_held_up |= pending.holds_up_others();
             true
         });
         chosen

@@ -26,10 +26,6 @@ impl Client {
         })
     }
 
-    pub fn peer(&self) -> Peer {
-        self.peer
-    }
-
     /// What cannot leave at once leaves during `receive`, which also reports any failure.
     pub fn send(&mut self, message: impl Into<Message>) {
         let links = &mut self.driver.endpoints[0].links;

@@ -37,6 +37,7 @@ mod settings;
 pub mod shape;
 pub mod shards;
 mod space;
+pub mod subject;
 mod tables;
 pub mod usage;
 

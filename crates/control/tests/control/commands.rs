@@ -249,27 +249,21 @@ fn rule_84_an_edit_that_has_sat_out_an_unseen_pause_does_not_undo_a_later_one() 
     }
 }
 
+/// Its code may have been long on its way.
 #[test]
-fn edits_that_were_sent_together_to_one_controller_are_all_made_at_the_first_try() {
-    let mut cluster = Cluster::start();
-    cluster.edit(0, deploy("one", Manifest::default())).unwrap();
-    let tickets = Vec::from_iter((0..10).map(|id| ticket(&mut cluster, 0, id)));
-    // A deploy has the most steps to take.
-    let slow = Box::new(Command::EditOnce(deploy("two", Manifest::default()), tickets[0]));
-    cluster.world.send(cluster.client, Peer::At(cluster.controller(0)), Admin::Ask { id: 0, command: slow });
-    for &ticket in &tickets[1..] {
-        let key =
-            AppKey { label: ticket.id.to_string().into(), hash: [ticket.id as u8; 32], made: Time::ZERO };
-        let command = Box::new(Command::EditOnce(Edit::AddKey { app: "app".into(), key }, ticket));
-        cluster.world.send(
-            cluster.client,
-            Peer::At(cluster.controller(0)),
-            Admin::Ask { id: ticket.id, command },
-        );
+fn a_deploy_is_declined_only_for_a_later_change_to_the_same_apps_code() {
+    let scale = Edit::Scale { app: "app".into(), min: None, max: Some(5), idle: None };
+    for (later, outcome) in [
+        (scale, Ok(())),
+        (Edit::Prune { app: "app".into() }, Err(Declined::NotNow(hence_control::OVERTAKEN.into()))),
+    ] {
+        let mut cluster = Cluster::start();
+        cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+        let slow = Command::EditOnce(deploy("two", Manifest::default()), ticket(&mut cluster, 0, 1));
+        let later = Command::EditOnce(later, ticket(&mut cluster, 1, 2));
+        cluster.command(cluster.controller(1), later).unwrap();
+        assert_eq!(cluster.command(cluster.controller(0), slow).map(drop), outcome);
     }
-    cluster.world.run_for(ms(2000));
-    assert_eq!(cluster.registry.map().apps["app"].keys.len(), 9);
-    assert_eq!(cluster.registry.map().apps["app"].earlier.len(), 1);
 }
 
 /// Holds its first swap up for a minute, as if the controller had frozen just after drafting it.

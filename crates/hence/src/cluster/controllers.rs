@@ -116,8 +116,8 @@ impl Cluster {
             }
             if matches!(error.downcast_ref(), Some(Declined::NotNow(why)) if why == hence_control::OVERTAKEN)
             {
-                // That controller has found that no try had been carried out by then.
-                first_version = Some(after.max(status.map.version));
+                // That controller has found that no try had been carried out by then. Only an unanswered one may yet be.
+                first_version = (attempt > 0).then_some(after.max(status.map.version));
                 continue;
             }
             attempt += 1;
@@ -160,9 +160,8 @@ impl Cluster {
         // One that was cut off a moment ago may have the map already, and still think most nodes down.
         let heard =
             |status: &Status| status.roles.iter().filter(|role| role.up).count() + status.guests_roles;
-        // Commands that run together choose the same one if they can, as edits made through different ones overtake each other.
-        answered.sort_by_cached_key(|(client, status)| {
-            std::cmp::Reverse((status.map.rank(), !status.is_provisional, heard(status), client.peer()))
+        answered.sort_by_cached_key(|(_, status)| {
+            std::cmp::Reverse((status.map.rank(), !status.is_provisional, heard(status)))
         });
         let (_, newest) = answered.first().context("no controller answers; start them with `hence join`")?;
         self.remember(&newest.map);

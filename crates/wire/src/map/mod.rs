@@ -280,4 +280,7 @@ pub struct RecentEdits {
     pub done: Vec<(u64, u64)>,
     /// All that made a later version than this are there.
     pub forgotten: u64,
+    /// What each was about, and the version that it made.
+    #[serde(default)]
+    pub subjects: crate::level::Since<2, Vec<(crate::subject::Subject, u64)>>,
 }
