@@ -1,9 +1,13 @@
 //! Sends apps' requests to the outside, on a thread that starts with the first of them.
 //!
-//! A request's permit is checked as it begins, and again once its connection has been made. Either may be long after the gateway let it go.
+//! A request's permit is checked until it has a connection, which may be long after the gateway let it go.
 
+use std::cell::Cell;
+use std::future::poll_fn;
 use std::io::Read;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use encoding_rs::{Encoding, UTF_8};
@@ -18,22 +22,38 @@ use hyper::header::{
 use reqwest::{Client, Response};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
-use tower::BoxError;
-use tower::util::MapResultLayer;
+use tower::util::MapFutureLayer;
 
 tokio::task_local! {
-    /// That of the request which the task sends.
-    static PERMIT: Permit;
+    /// Whether the task's request was still waiting for its own connection when it was last polled.
+    static IS_DIALLING: Cell<bool>;
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error("the request's permit has ended")]
 struct PermitEnded;
 
-/// A connection that is finished for the pool, after its request has taken another, belongs to no request.
-fn check_permit() -> Result<(), PermitEnded> {
-    let is_valid = PERMIT.try_with(|permit| permit.is_valid(hence_net::now(), hence_net::wall()));
-    if is_valid.unwrap_or(true) { Ok(()) } else { Err(PermitEnded) }
+/// Runs a request's future, unless its `permit` ends before it has a connection. That may be its own, or one that another request frees.
+async fn while_permitted<T>(permit: Permit, request: impl Future<Output = T>) -> Result<T, PermitEnded> {
+    let mut request = pin!(request);
+    let checked = poll_fn(|context| {
+        if IS_DIALLING.with(Cell::take) && !permit.is_valid(hence_net::now(), hence_net::wall()) {
+            return Poll::Ready(Err(PermitEnded));
+        }
+        request.as_mut().poll(context).map(Ok)
+    });
+    IS_DIALLING.scope(Cell::new(true), checked).await
+}
+
+/// Tells [`while_permitted`] of a connection that is being made. One that is finished for the pool has left its request's task.
+async fn note_dialling<T>(dial: impl Future<Output = T>) -> T {
+    let mut dial = pin!(dial);
+    poll_fn(|context| {
+        let outcome = dial.as_mut().poll(context);
+        _ = IS_DIALLING.try_with(|is_dialling| is_dialling.set(outcome.is_pending()));
+        outcome
+    })
+    .await
 }
 
 /// What a gateway delivers with. `waker` gives it a turn.
@@ -54,8 +74,8 @@ pub fn deliverer(waker: Waker) -> impl FnMut(Delivery) + Send {
         };
         let (clients, waker) = (clients.clone(), waker.clone());
         runtime.spawn(async move {
-            match PERMIT.scope(reply.permit(), clients.exchange(request)).await {
-                Err(error) if error.root_cause().is::<PermitEnded>() => reply.hand_back(),
+            match clients.exchange(request, reply.permit()).await {
+                Err(error) if error.is::<PermitEnded>() => reply.hand_back(),
                 result => reply.send(result.map_err(|error| format!("{error:#}"))),
             }
             waker.wake();
@@ -68,23 +88,20 @@ pub fn deliverer(waker: Waker) -> impl FnMut(Delivery) + Send {
 struct Clients([OnceCell<Client>; 2]);
 
 impl Clients {
-    async fn exchange(&self, mut request: Request<String>) -> anyhow::Result<Incoming> {
+    async fn exchange(&self, mut request: Request<String>, permit: Permit) -> anyhow::Result<Incoming> {
         request.headers_mut().entry(ACCEPT_ENCODING).or_insert(HeaderValue::from_static("identity"));
         let is_secure = request.uri().scheme_str() == Some("https");
         let build = async || {
             // Each would send the request somewhere that no operator has allowed.
             let client = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
             let client = client.timeout(TIMEOUT).user_agent("hence");
-            let client = client.connector_layer(MapResultLayer::new(|made: Result<_, BoxError>| {
-                made.and_then(|connection| Ok(check_permit().map(|()| connection)?))
-            }));
+            let client = client.connector_layer(MapFutureLayer::new(note_dialling));
             if is_secure { client } else { client.tls_certs_only([]) }.build()
         };
         let client = self.0[usize::from(is_secure)].get_or_try_init(build).await?;
-        check_permit()?;
-        let sent = async { client.execute(request.try_into()?).await };
+        let sent = while_permitted(permit, async { client.execute(request.try_into()?).await }).await?;
         // The URL may have a secret in it.
-        Ok(read(sent.await.map_err(reqwest::Error::without_url)?).await)
+        Ok(read(sent.map_err(reqwest::Error::without_url)?).await)
     }
 }
 

@@ -282,6 +282,12 @@ fn an_apps_successor_sends_its_own_requests_and_gets_no_response_to_the_old_ones
     assert_eq!(with_old_token.call("exists", json!("old")).ok(), Value::Null);
 }
 
+fn listener_with_a_queue_of_one() -> std::net::TcpListener {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    socket2::SockRef::from(&listener).listen(0).unwrap();
+    listener
+}
+
 /// Whether a connection to that port on loopback is being made.
 fn is_being_dialled(port: u16) -> bool {
     const SYN_SENT: &str = "02";
@@ -293,13 +299,10 @@ fn is_being_dialled(port: u16) -> bool {
 #[test]
 fn a_request_whose_connection_is_made_after_a_pause_leaves_only_once_jobs_are_resumed() {
     use std::io::Read;
-    use std::os::fd::AsRawFd;
 
     let (cluster, mut client) = serving("--storage 3 --serving 1");
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = listener_with_a_queue_of_one();
     let address = listener.local_addr().unwrap();
-    // SAFETY: the descriptor is that of an open socket.
-    assert_eq!(unsafe { libc::listen(listener.as_raw_fd(), 0) }, 0);
     drop(std::net::TcpStream::connect(address).unwrap());
     cluster.run(&format!("allow sends http://{address}"));
     let request = json!({"url": format!("http://{address}/late"), "headers": {"Idempotency-Key": "late"}});
@@ -317,4 +320,32 @@ fn a_request_whose_connection_is_made_after_a_pause_leaves_only_once_jobs_are_re
     });
     cluster.run("jobs sends --resume");
     eventually("the request leaves", || has_a_request().then_some(()));
+}
+
+/// The receiver answers a first request only after the pause, and keeps that connection open.
+#[test]
+fn a_request_that_is_being_dialled_takes_no_connection_that_is_freed_after_a_pause() {
+    use std::io::{BufRead, BufReader, Write};
+
+    let (cluster, mut client) = serving("--storage 3 --serving 1");
+    let listener = listener_with_a_queue_of_one();
+    let address = listener.local_addr().unwrap();
+    cluster.run(&format!("allow sends http://{address}"));
+    let mut post = |id: &str| {
+        let request = json!({"url": format!("http://{address}/{id}"), "headers": {"Idempotency-Key": id}});
+        client.send("post", id, json!({"id": id, "request": request})).ok()
+    };
+    post("first");
+    let (mut first, _) = listener.accept().unwrap();
+    let mut lines = BufReader::new(first.try_clone().unwrap()).lines().map_while(Result::ok);
+    lines.find(String::is_empty);
+    let _filler = std::net::TcpStream::connect(address).unwrap();
+    post("second");
+    eventually("it is being dialled", || is_being_dialled(address.port()).then_some(()));
+    cluster.run("jobs sends --pause");
+
+    // The gateway may have given up on it by now, if this test is slow.
+    _ = first.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n");
+    first.set_read_timeout(Some(std::time::Duration::from_secs(2))).unwrap();
+    assert_eq!(lines.next(), None, "a request has left after the pause");
 }
