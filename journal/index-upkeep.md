@@ -61,6 +61,5 @@ A build renews its mark in the map every 8 s. A controller's node builds what ha
 - A function that can reach a top level's time is refused, even if it never reads it, as with the whole of lodash.
 - Builds call through the public gateways, so a certificate of the operator's own needs two variables.
 - A client with no token can overwrite a new id, and a ledger with a slow clock stamp that below the first put, which has no sweep. The loser's entry then stays until the record is next written. It was found by reasoning.
-- Code that no longer calls a map retirable spares the sweep of a put under a new field. If that key was retired earlier, the put's entries stay.
 - After a restore, a stream's receiver may have records that the cluster has never heard of. Nothing that the cluster has can name those.
 - A page makes a string of each member, each put that replaces a record is a job, and one list lies on one range.

@@ -1,6 +1,6 @@
 //! What one run of a job has gathered. A [restart](crate::restarts) drops all of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -124,10 +124,9 @@ pub fn inserts(value: &Value, selector: &Selector) -> Option<Adds> {
 /// What a run's calls here have learnt of which puts need no sweep. A sweep costs over twice what a put does.
 #[derive(Default)]
 pub struct Spared {
-    /// The first put under one of these replaces nothing, and no other request can race with it.
+    /// The first put under one of these replaces nothing, and no other request can race with it. A new field is not enough: its key may
+    /// be retired, which drops the put but not its entries.
     pub new_ids: BTreeSet<Text>,
-    /// The indexed families that it has put to whose keys cannot be retired. A retired key drops a put, but not its entries.
-    ///
-    /// Each is true if it has only streams. Only a record that has gone leaves those something to do, and whatever ends one has a sweep.
-    pub never_retired: BTreeMap<Family, bool>,
+    /// Only a record that has gone leaves its stream something to do, and whatever ends a record has a sweep.
+    pub only_streamed: BTreeSet<Family>,
 }

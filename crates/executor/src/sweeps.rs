@@ -44,10 +44,8 @@ impl Spared {
         else {
             return false;
         };
-        let (id, is_only_streamed) = (&ids[0], self.never_retired.get(family));
-        let is_new_field = || op.element().is_some_and(|field| self.new_ids.contains(field));
-        let is_new = self.new_ids.contains(id) || is_only_streamed.is_some() && is_new_field();
-        is_only_streamed == Some(&true) || is_new && new.insert((*family, id, op.element()))
+        self.only_streamed.contains(family)
+            || self.new_ids.contains(&ids[0]) && new.insert((*family, &ids[0], op.element()))
     }
 }
 

@@ -101,8 +101,8 @@ pub trait Host {
     /// Learns of an id that the call has made, in an app with indexes. No record can have it yet.
     fn note_new_id(&mut self, _call: CallId, _id: &str) {}
 
-    /// Learns that an indexed family's keys cannot be retired, and whether it has only streams of changes.
-    fn note_never_retired(&mut self, _call: CallId, _family: Family, _is_only_streamed: bool) {}
+    /// Learns that a family has streams of changes and no other index, and is not retirable.
+    fn note_only_streamed(&mut self, _call: CallId, _family: Family) {}
 
     /// Learns that a page is about to throw, as its index is not built.
     fn note_unbuilt_index(&mut self, _call: CallId) {}

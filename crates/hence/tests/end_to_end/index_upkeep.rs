@@ -40,6 +40,10 @@ fn a_put_that_a_retired_key_drops_leaves_no_entry() {
     let (cluster, mut client) = serving(APP);
     write(&mut client, json!([["notes", "retire", "ann"]]));
     eventually("its sweep", || (jobs(&cluster)["due"] == 0).then_some(()));
+    // The key stays retired, whatever later code says of its family.
+    succeeds(
+        cluster.command("deploy").arg(cluster.write_app("app", &APP.replace(", { retirable: true }", ""))),
+    );
     client.call("note", json!("ann")).ok();
     jobs(&cluster);
     await_no_entry(&cluster, "noted");

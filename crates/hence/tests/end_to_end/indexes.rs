@@ -263,7 +263,7 @@ fn only_a_first_put_of_a_new_id_or_a_put_that_is_just_streamed_has_no_sweep() {
         export const spared = mutation((ctx) => {
           const id = ctx.uuid();
           posts.put(ctx, id, "first");
-          chats.put(ctx, "chat", ctx.orderedId(), "word");
+          chats.put(ctx, ctx.orderedId(), "field", "word");
           rows.put(ctx, "row", 1);
           return id;
         });

@@ -225,9 +225,9 @@ pub(super) fn before_write(engine: &Engine, call: CallId, write: &Write) -> Atte
         return Ok(());
     }
     let is_only_streamed = indexes.iter().all(|it| matches!(it.listing, Listing::Changes(_)));
-    if !engine.declarations.borrow().retirable.contains(&indexes[0].source_name) {
+    if is_only_streamed && !engine.declarations.borrow().retirable.contains(&indexes[0].source_name) {
         engine.with_host(|host| {
-            host.note_never_retired(call, write.family, is_only_streamed);
+            host.note_only_streamed(call, write.family);
             Ok(())
         })?;
     }
