@@ -10,4 +10,7 @@ Announcing the option in an earlier map, as for `keep`, was passed over. The liv
 
 **The test.** `slow_calls::rule_674…` (two) and `slow_calls::rule_671…`.
 
-**The cost.** About 25 bytes in each attempt. Once an app has had such a deploy, each later one holds up its guarded calls for about 0.3 s. Manifests list retirable families from level 2 on, so that form is fixed from the first deploy after the upgrade is finalised.
+**The cost.** About 40 bytes in each attempt. Such a deploy holds up guarded calls, ranked appends and retirements until the ledgers have heard of it. Manifests list retirable families from level 2 on, so that form is fixed from the first deploy after the upgrade is finalised.
+
+**A bug in the fix.** At first a ledger refused every unguarded attempt of other code, once any mutation had gained a guard. An independent test showed that each later deploy then reran all running mutations, and failed those that it removed.
+An attempt now names its function and that one's guard (`slow_calls::a_deploy_runs_no_call_again…`).

@@ -172,7 +172,7 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
             losses.join("; and ")
         ));
     }
-    if retired.guard_change.is_some() || changes_guards || retired.has_new_options.0 {
+    if changes_guards || retired.has_new_options.0 {
         retired.guard_change = Some(GuardChange::Begun(version));
     }
     let replaced = Deploy {

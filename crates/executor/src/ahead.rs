@@ -40,7 +40,7 @@ impl Job {
 
 impl Work {
     /// Whether the keys that a run with a lead found expired have done so. `None` while some are being read. Only those that
-    /// it writes can be looked up.
+    /// it writes, or has read on this executor, can be looked up.
     pub(crate) fn has_guessed_right(&mut self, id: JobId, writes: &[Write]) -> Option<bool> {
         let Some(job) = self.jobs.get(&id).filter(|job| !job.run.lead.is_zero()) else { return Some(true) };
         let keys = writes.iter().flat_map(dating::names).map(|(family, id)| Key { family, id: id.into() });
@@ -49,7 +49,8 @@ impl Work {
             self.later_snapshot(id, job.run.reads.dates.last_end()),
         );
         let guesses = job.run.reads.dates.ends_after(job.scope.view.snapshot());
-        let guesses = guesses.map(|(tag, end)| Some((keys.get(&tag)?.clone(), end)));
+        let guesses =
+            guesses.map(|(tag, end)| Some((keys.get(&tag).or(job.run.keys_read.get(&tag))?.clone(), end)));
         let Some((keys, ends)) = guesses.collect::<Option<(Vec<_>, Vec<_>)>>() else { return Some(false) };
         let lives = self.later_lives(id, &keys, snapshot)?;
         Some(lives.iter().zip(ends).all(|(life, end)| life.until() == Some(end) || life.ended() == end))

@@ -8,10 +8,10 @@ use hence_causal::rules;
 use hence_lattice::{Family, Op, Write};
 use hence_wire::Moment;
 use hence_wire::failure::Failure;
-use hence_wire::message::append::{Attempt, CodeOfRun, Commit, Purpose};
+use hence_wire::level::Since;
+use hence_wire::message::append::{Attempt, CodeOfRun, Commit, FunctionOfRun, Purpose};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 
-use crate::guard_state::FirstGuard;
 use crate::job::{Job, RootKind, Stage};
 use crate::programs::Programs;
 use crate::route_claim::RouteClaim;
@@ -62,8 +62,7 @@ fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Progr
     let added = writes.len() - count;
     let upkeep = &job.run.terms.upkeep;
     let has_run = job.step.as_ref().is_none_or(|it| it.action.runs_function());
-    // Nothing tells a scheduled job whether its function has always had its guard.
-    let may_have_gained_guard = job.moves.first == FirstGuard::Unguarded || job.step.is_some();
+    let declared = job.run.manifest.as_ref().and_then(|it| it.functions.get(&job.root.function));
     Commit {
         barrier: job.run.terms.barrier && matches!(outcome, Outcome::Returned(_)),
         now: job.scope.now,
@@ -72,8 +71,14 @@ fn commit(job: &Job, outcome: &Outcome, mut writes: Vec<Write>, programs: &Progr
         code: (has_run && (job.scope.guard.is_some() || !writes.is_empty())).then(|| CodeOfRun {
             app: programs.app.clone(),
             id: job.scope.code,
-            guard_may_differ: may_have_gained_guard
-                || job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
+            computes_guards: job.run.manifest.as_ref().is_some_and(|it| it.computes_guards()),
+            function: Since(declared.map(|declared| {
+                Box::new(FunctionOfRun {
+                    name: job.root.function.clone(),
+                    guard: declared.guard.clone(),
+                    has_callees: job.run.tally.stats.calls > 1,
+                })
+            })),
         }),
         index_digest: job.run.manifest.as_ref().map(|it| it.index_digest()),
         writes,

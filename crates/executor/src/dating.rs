@@ -119,7 +119,7 @@ fn say_which_life(writes: &mut [Write], run: &Run, now: Time) {
     let datings = Vec::from_iter(writes.iter().map(|write| {
         let (own, name) = (date_of(write)?, names(write).next()?);
         Some(match keys.get(&name).filter(|key| key.at.min(own) > now) {
-            Some(key) if key.is_changed && !lives.has_read(name, run, now) => Dating::Begin(key.at),
+            Some(key) if key.is_changed && !lives.has_read(name, now) => Dating::Begin(key.at),
             // Only a key's last date counts, and an earlier one must not be judged otherwise.
             key => Dating::Renew(key.map_or(own, |key| key.at)),
         })

@@ -7,22 +7,20 @@ use hence_cache::Reader;
 use hence_causal::{Time, View};
 use hence_lattice::{Family, Key, Kind, Life, Selector, Tag, Write};
 use hence_wire::SecretTable;
-use hence_wire::dates_read::ALWAYS;
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::read::Want;
 
 use crate::call::{CallId, JobId};
 use crate::dating::{self, Dated};
 use crate::fetches::{Fetches, Wants};
-use crate::run::Run;
 use crate::work::Work;
 
 /// One run's.
 #[derive(Default)]
 pub struct Lives {
     found: SecretTable<Key, Found>,
-    /// Whether its function has read any key at all.
-    is_reader: bool,
+    /// The keys that its function has read, in order. `None` if there were too many to note.
+    read: Option<Vec<Tag>>,
     /// Whether a key had more versions than one read can hold. Such a key must still take a date.
     has_oversized: bool,
 }
@@ -78,15 +76,11 @@ impl Lives {
         self.found.get(&key_of(name)).map(|found| found.life)
     }
 
-    /// Whether the run may have taken something from a key's value. Only its reads of keys with dates are noted one by one.
-    pub fn has_read(&self, name: (Family, &str), run: &Run, now: Time) -> bool {
-        match self.found.get(&key_of(name)).map(|found| (found.life.until(), found.is_empty)) {
-            Some((Some(until), _)) => {
-                now < until && run.reads.dates.of([Tag::of(name.0, name.1)].into_iter()) != ALWAYS
-            }
-            Some((None, true)) => false,
-            Some((None, false)) | None => self.is_reader,
-        }
+    /// Whether the run may have taken something from a key's value.
+    pub fn has_read(&self, name: (Family, &str), now: Time) -> bool {
+        let is_empty = |found: &Found| found.is_empty || found.life.is_over(now);
+        self.read.as_ref().is_none_or(|tags| tags.binary_search(&Tag::of(name.0, name.1)).is_ok())
+            && !self.found.get(&key_of(name)).is_some_and(is_empty)
     }
 }
 
@@ -100,9 +94,9 @@ impl Work {
         if keys.is_empty() {
             return Lookup::Done(outcome, writes);
         }
-        let (stats, run, view) = (job.run.tally.stats(), &mut job.run, &job.scope.view);
-        let is_reader = stats.hits > 0 || stats.misses > 0;
-        let lives = run.lives.get_or_insert_with(|| Box::new(Lives { is_reader, ..Lives::default() }));
+        let (run, view) = (&mut job.run, &job.scope.view);
+        let read = || run.reads.clone().into_tags();
+        let lives = run.lives.get_or_insert_with(|| Box::new(Lives { read: read(), ..Lives::default() }));
         let seen = run.referenced.own_origin(view).view;
         let mut wants = Wants::default();
         for (&(family, id), &Dated { at, is_cleared, is_overwritten, .. }) in &keys {
@@ -110,7 +104,7 @@ impl Work {
             let is_referenced = run.referenced.touches(name);
             // A put that owes nothing to the old value does the same in either life, unless it outlasts its own date.
             let is_plain_put = is_overwritten
-                && !lives.is_reader
+                && !lives.has_read((family, id), job.scope.now)
                 && !is_referenced
                 && !is_cleared
                 && job.restarts.is_punctual();

@@ -40,7 +40,7 @@ impl Work {
                     tags().for_each(|tag| reads.dates.note(tag, times.clone()));
                 }
                 *hits = hits.saturating_add(memo.key_count);
-                if scope.live.is_some() && rules::holds(790) {
+                if scope.notes_reads() && rules::holds(790) {
                     tags().for_each(|tag| reads.add(tag));
                 }
                 found(at, memo);

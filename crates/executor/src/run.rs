@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use hence_cache::Name;
 use hence_causal::Time;
-use hence_lattice::{Adds, Family, Selector, Text, Value, Write};
+use hence_lattice::{Adds, Family, Key, Selector, Tag, Text, Value, Write};
 use hence_wire::SecretTable;
 use hence_wire::map::Manifest;
 use hence_wire::message::invoke::{Outcome, Refusal};
@@ -33,13 +34,15 @@ pub struct Run {
     pub memo_salt: Option<u128>,
     pub fetches: Fetches,
     pub old_token: OldToken,
-    /// The dates of the keys that it has read. For a live query, also every key that its calls and their memos have read,
+    /// The dates of the keys that it has read. For a live query or a mutation, also every key that its calls and their memos have read,
     /// here or elsewhere.
     pub reads: ReadSet,
     /// Present once its function has returned, if that has given dates.
     pub lives: Option<Box<Lives>>,
     /// How far its time is [ahead](crate::ahead) of the clock as it begins.
     pub lead: Duration,
+    /// If it has a lead, the keys that its calls here have read.
+    pub keys_read: BTreeMap<Tag, Key>,
     /// What its function has returned and written, while it waits for those lives or for that time.
     pub result: Option<Box<(Outcome, Vec<Write>)>>,
     /// Whether it builds or sweeps an index.
@@ -49,6 +52,15 @@ pub struct Run {
     pub has_fallen_back: bool,
     pub terms: Terms,
     pub tally: Tally,
+}
+
+impl Run {
+    pub fn note_read(&mut self, (tag, family, id): Name) {
+        self.reads.add(tag);
+        if !self.lead.is_zero() {
+            self.keys_read.entry(tag).or_insert_with(|| Key { family, id: id.into() });
+        }
+    }
 }
 
 /// What a run keeps of its first call, which it outlasts.

@@ -195,6 +195,7 @@ pub fn callee(view: View, id: u64, function: &str) -> Call {
             roster: 1,
             traced: false,
             live: None,
+            is_mutation: Default::default(),
             caller: Default::default(),
             secrets: None,
         },

@@ -22,6 +22,7 @@ const APP: &str = "import * as hence from 'hence';
       else if (method === 'lasts') family.clear(ctx, id, { at: ctx.now() + rest[0] });
       else if (method === 'window') family.clear(ctx, id, { at: (Math.floor(ctx.now() / rest[0]) + 1) * rest[0] });
       else if (method === 'extend') family.put(ctx, id, [...((await family.get(ctx, id)) ?? []), rest[0]]);
+      else if (method === 'rewrite') (await family.get(ctx, id)) && family.put(ctx, id, 2);
       else return family[method](ctx, id, ...rest);
     }
     async function steps(ctx, { steps }) {
@@ -146,6 +147,44 @@ fn what_a_slow_call_has_read_stays_out_of_the_keys_next_life() {
             assert_ne!(rig.read(json!(["notes.get", id])).1[0], "expired", "{id}");
         }
     }
+}
+
+#[test]
+fn a_slow_write_with_a_later_date_is_kept_if_its_call_has_read_only_other_keys() {
+    let mut rig = Rig::new();
+    let work = rig.work(800);
+    rig.play(json!([["carts.add", "a", "old"]]));
+    let slow = rig.begin(json!([
+        ["log", "adding"],
+        work,
+        ["carts.add", "a", "slow"],
+        ["carts.lasts", "a", HOUR_MS]
+    ]));
+    rig.await_log("adding");
+    let (_, has_seen_it) = rig.play(json!([["carts.lasts", "a", 50], ["carts.has", "a", "slow"]]));
+    slow.join().unwrap();
+    assert!(has_seen_it == true || rig.read(json!(["carts.has", "a", "slow"])).1 == true);
+}
+
+#[test]
+fn a_call_that_rewrites_what_is_left_of_keys_that_keep_expiring_is_saved() {
+    let mut rig = Rig::new();
+    let (work, ids) = (rig.work(400), || (0..150).map(|id: u64| (id.to_string(), id)));
+    let fill = |(id, place)| [json!(["notes.put", id, 1]), json!(["notes.lasts", id, 200 * place])];
+    rig.play(ids().flat_map(fill).collect());
+    let steps = ids().map(|(id, _)| json!(["notes.rewrite", id])).chain([work, json!(["notes.get", "149"])]);
+    assert_eq!(rig.play(steps.collect()).1, 2, "it has starved until no key was left");
+}
+
+#[test]
+fn a_deploy_runs_no_call_again_for_a_guard_that_an_earlier_one_has_added() {
+    let mut rig = Rig::new();
+    let (work, guarded) = (rig.work(2000), APP.replace("/* guard */", "{ guard: 'account' },"));
+    rig.cluster.deploy(&rig.cluster.write_app("shop", &guarded));
+    let slow = rig.begin(json!([["log", "putting"], work, ["notes.put", "a", 1]]));
+    rig.await_log("putting");
+    rig.cluster.deploy(&rig.cluster.write_app("shop", &guarded.replace("const play", "const renamed")));
+    slow.join().unwrap();
 }
 
 #[test]

@@ -11,9 +11,9 @@
 use std::collections::BTreeMap;
 
 use hence_causal::{View, rules};
-use hence_lattice::{Family, Life, Op, Write};
+use hence_lattice::{Family, Life, Op, Text, Write};
 use hence_wire::map::{App, GuardChange};
-use hence_wire::message::append::{Attempt, CodeOfRun, Verdict};
+use hence_wire::message::append::{Attempt, CodeOfRun, FunctionOfRun, Verdict};
 
 use crate::context::Context;
 
@@ -22,7 +22,7 @@ pub fn objection(attempt: &Attempt, cx: &Context) -> Option<Verdict> {
     let code = attempt.commit()?.code.as_ref()?;
     let is_guarded = attempt.guard.is_some() && rules::holds(671);
     let Some(app) = cx.map.apps.get(&code.app) else {
-        return (is_guarded && code.guard_may_differ).then_some(Verdict::OtherCode);
+        return (is_guarded && code.computes_guards).then_some(Verdict::OtherCode);
     };
     let writes = if rules::holds(674) { attempt.writes() } else { &[] };
     if app.code != code.id && (guards_differ(attempt, code, app) || families_differ(writes, code, app)) {
@@ -39,13 +39,20 @@ pub fn objection(attempt: &Attempt, cx: &Context) -> Option<Verdict> {
 
 /// Whether the map's code might have given this attempt of other code another guard. The map may be the older of the two.
 fn guards_differ(attempt: &Attempt, code: &CodeOfRun, app: &App) -> bool {
+    let differs = |name: &str, guard: &Option<Text>| {
+        app.manifest.functions.get(name).is_some_and(|it| it.guard != *guard)
+    };
+    let has_other_guard = |it: &FunctionOfRun| differs(&it.name, &it.guard);
+    // Its callees are not named, so any function of its code may be one.
+    let may_have_called_one = || {
+        let mut functions =
+            app.earlier.iter().filter(|it| it.code == code.id).flat_map(|it| &it.manifest.functions);
+        code.function.0.as_deref().is_none_or(|it| it.has_callees)
+            && functions.any(|(name, it)| it.mutation && differs(name, &it.guard))
+    };
+    let is_computed = attempt.guard.is_some() && (code.computes_guards || app.manifest.computes_guards());
     rules::holds(671)
-        && match attempt.guard {
-            Some(_) => {
-                app.retired.guard_change.is_some() || code.guard_may_differ || app.manifest.computes_guards()
-            }
-            None => !app.retired.once_unguarded.is_empty(),
-        }
+        && (is_computed || code.function.0.as_deref().is_some_and(has_other_guard) || may_have_called_one())
 }
 
 /// Whether these writes of other code are not what the map's would make of its families.

@@ -26,7 +26,12 @@ fn a_ledger_that_missed_a_first_redeploy_refuses_its_code_if_either_computes_a_g
             script.edit(|map| map.apps.extend([("app".into(), app.clone())]));
             script.wait(seconds(1));
         }
-        let code = Some(CodeOfRun { app: "app".into(), id: CodeId(2), guard_may_differ: new });
+        let code = Some(CodeOfRun {
+            app: "app".into(),
+            id: CodeId(2),
+            computes_guards: new,
+            function: Default::default(),
+        });
         let writes = script.attempt(1).writes().to_vec();
         let attempt = Attempt {
             guard: Some(7),

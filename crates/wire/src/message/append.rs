@@ -10,6 +10,7 @@ use hence_lattice::{Family, Origin, Record, Text, Write};
 use serde::{Deserialize, Serialize};
 
 use super::invoke::Outcome;
+use crate::level::Since;
 use crate::map::CodeId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,9 +103,17 @@ pub struct Commit {
 pub struct CodeOfRun {
     pub app: Text,
     pub id: CodeId,
-    /// Whether earlier code may have run this request under another guard, or under none.
-    #[serde(rename = "computes_guards")]
-    pub guard_may_differ: bool,
+    pub computes_guards: bool,
+    pub function: Since<2, Option<Box<FunctionOfRun>>>,
+}
+
+/// A run's first call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FunctionOfRun {
+    pub name: Text,
+    /// [That](crate::map::Function::guard) of its declaration.
+    pub guard: Option<Text>,
+    pub has_callees: bool,
 }
 
 impl Purpose {

@@ -330,6 +330,15 @@ pub struct Scope {
     pub roster: u64,
     pub traced: bool,
     pub live: Option<LiveView>,
+    /// Whether its first call is a mutation.
+    pub is_mutation: crate::level::Since<2, bool>,
+}
+
+impl Scope {
+    /// Whether its calls note each key that they read. A mutation's dates depend on that.
+    pub fn notes_reads(&self) -> bool {
+        self.live.is_some() || self.is_mutation.0
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -62,7 +62,7 @@ pub fn gateway_secret(map: &Map) -> u128 {
 /// The keys that a run has read. It stops growing soon after it has too many.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadSet {
-    /// Only a live query notes these.
+    /// Only a live query or a mutation notes these.
     tags: Vec<Tag>,
     pub dates: DatesRead,
     /// Whether it has asked for a page of an index that is not built.
@@ -74,7 +74,6 @@ impl ReadSet {
     pub const MAX_KEYS: usize = 10_000;
 
     /// Adds a key, which it may have already.
-    #[cold]
     pub fn add(&mut self, tag: Tag) {
         if self.tags.len() >= 2 * ReadSet::MAX_KEYS {
             self.compact();
