@@ -38,12 +38,14 @@ The one return was a session that read its own past date while a concurrent late
 - **A lookup** (`executor/src/lives.rs`). A run that dates a key learns the key's present date, so that a renewal can be fenced there.
 - **Two forms of date,** from level 2 on (`lattice/src/life.rs`). They cover a date that the run could not see. A late `Renew` does nothing. A late `Begin`, from a run that took nothing from the key, goes into the next life with its own writes. Stored records keep their meaning.
 - **A second look** (`executor/src/fence.rs`). From its third run, a request that misses its fence reads the keys at the ledger's time. If others have renewed them, the same attempt goes out with a later fence.
-- **A lead** (`executor/src/ahead.rs`). If a key really expired under the third run, the next takes as its time that at which it should end, and waits for it. An existing test renews 1,000 keys of which one expires every 30 ms. It had passed only because its third run brought expired keys back.
+- **A lead** (`executor/src/ahead.rs`). If a key really expired under the second run, the next takes as its time that at which it should end, and waits for it. An existing test renews 1,000 keys of which one expires every 30 ms. It had passed only because its third run brought expired keys back.
 
 ## Wrong guesses
 
 - The second look first used only the cache. With a cache of 1 KB, or one that had fallen behind, requests were never answered (seeds 23 and 45 of `--focus dates`).
 - A record's earlier dates for a key were first saved as renewals. One of them could take the key over, and the last date then revived it (seed 33). All now repeat the last.
+- A lead was first given after three runs, and was taken back unless a key's last end was the very date that the run had seen. An independent test starved a slow call of a rate limit, whose key had had several windows since.
+- The fence first took a key's date from the run's reads. A memo lends each of its keys the dates of all, so the same test starved a write to a key that never had one. The date is now looked up.
 
 ## What cannot be had
 

@@ -1,6 +1,6 @@
 //! Runs whose `ctx.now()` is the time at which they should end.
 //!
-//! If one of a request's keys expires during every run, it always misses its [fence](crate::fence). So after three it is given a
+//! If one of a request's keys expires during every run, it always misses its [fence](crate::fence). So after two it is given a
 //! **lead**: its time is ahead of the clock by as long as a run takes. It finds empty the keys that will have expired by then.
 //!
 //! Invariant: **nothing of such a run leaves the executor before its time has come, and the keys that it found expired have
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_lattice::{Key, Write};
+use hence_lattice::{Key, Life, Write};
 use hence_wire::Moment;
 
 use crate::call::JobId;
@@ -52,7 +52,11 @@ impl Work {
         let guesses =
             guesses.map(|(tag, end)| Some((keys.get(&tag).or(job.run.keys_read.get(&tag))?.clone(), end)));
         let Some((keys, ends)) = guesses.collect::<Option<(Vec<_>, Vec<_>)>>() else { return Some(false) };
-        let lives = self.later_lives(id, &keys, snapshot)?;
-        Some(lives.iter().zip(ends).all(|(life, end)| life.until() == Some(end) || life.ended() == end))
+        let now = job.scope.now;
+        // It may have had whole lives since.
+        let has_expired = |(life, end): (Life, Time)| {
+            life.ended() <= now && (life.ended() >= end || life.until().is_none_or(|until| until <= now))
+        };
+        Some(self.later_lives(id, &keys, snapshot)?.into_iter().zip(ends).all(has_expired))
     }
 }

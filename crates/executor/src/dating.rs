@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hence_causal::Time;
 use hence_lattice::{Dating, Family, Life, MAX_LATENESS, Op, Tag, Text, Write};
+use hence_wire::dates_read::{ALWAYS, DatesRead};
 use hence_wire::level::{self, Level};
 use hence_wire::message::invoke::Outcome;
 
@@ -24,8 +25,15 @@ pub struct Dated {
     pub is_cleared: bool,
     /// Whether it has any other write than a clear or a date.
     pub is_changed: bool,
-    /// Whether such a write leaves nothing of the old value.
+    /// Whether such a write leaves nothing of the old value, and may owe it nothing.
     pub is_overwritten: bool,
+}
+
+impl Dated {
+    /// Stands for a key that is given no date.
+    pub fn never() -> Dated {
+        Dated { at: Life::RETIRED, ..Dated::default() }
+    }
 }
 
 /// The keys that a write is on.
@@ -61,6 +69,14 @@ pub fn dated_keys(writes: &[Write]) -> BTreeMap<(Family, &str), Dated> {
         }
     }
     keys
+}
+
+/// The keys that these writes change, of those that may have had dates when they were read. A memo lends its keys each other's.
+pub fn rewritten_keys<'a>(writes: &'a [Write], read: &DatesRead) -> BTreeSet<(Family, &'a str)> {
+    let writes = if read.next_end().is_some() { writes } else { &[] };
+    let is_dated =
+        |&(family, id): &(Family, &str)| read.of([Tag::of(family, id)].into_iter()).end < ALWAYS.end;
+    writes.iter().filter(|write| write.op.date().is_none()).flat_map(names).filter(is_dated).collect()
 }
 
 /// The family of a key that is given something after a date that has passed, with no clear between.

@@ -9,13 +9,13 @@
 //! - **No write outlasts its own date by joining a later life.** If its key has that date already, the key's next life turns
 //!   it away. Otherwise the run is saved before that date.
 //!
-//! A function may always take longer than that. So once a request has been late twice, it [looks](Work::after_fence) at what has become
-//! of the keys before it gives up a run. Any run that gives a date is also saved within [`MAX_LATENESS`] of it, as a later
+//! A function may always take longer than that. So when a request is late again, it [looks](Work::after_fence) at what has become
+//! of the keys. If one has expired, its next run has a [lead](crate::ahead). If none has, its third may count after all.
+//! Any run that gives a date is also saved within [`MAX_LATENESS`] of it, as a later
 //! record would not be judged at its own time.
 
 use hence_causal::{Time, View};
-use hence_lattice::{Family, Key, MAX_LATENESS, Tag, Write};
-use hence_wire::dates_read::ALWAYS;
+use hence_lattice::{Family, Key, MAX_LATENESS, Write};
 use hence_wire::message::append::{Attempt, Commit, Purpose};
 use hence_wire::{Moment, SecretSet};
 
@@ -31,7 +31,7 @@ use crate::work::Work;
 pub struct Fence {
     /// After this time the run cannot count.
     limit: Option<Time>,
-    /// Times after which it may still count. A [punctual](crate::restarts::Restarts::is_punctual) run has none.
+    /// Times after which it may still count, unless it is [punctual](crate::restarts::Restarts::is_punctual).
     dates: Vec<(Key, Time, Whose)>,
 }
 
@@ -46,20 +46,17 @@ enum Whose {
 impl Fence {
     /// That of a run at `now`.
     pub fn of(writes: &[Write], run: &Run, now: Time, is_punctual: bool) -> Fence {
-        let (mut fence, read) = (Fence::default(), &run.reads.dates);
+        let mut fence = Fence::default();
+        let Some(lives) = &run.lives else { return fence };
         let mut add = |(family, id): (Family, &str), time, whose: Option<Whose>| match whose {
-            Some(whose) if !is_punctual => fence.dates.push((Key { family, id: id.into() }, time, whose)),
-            _ => fence.lower(time),
+            Some(whose) => fence.dates.push((Key { family, id: id.into() }, time, whose)),
+            None => fence.lower(time),
         };
-        if read.next_end().is_some() {
-            for name in writes.iter().filter(|write| write.op.date().is_none()).flat_map(dating::names) {
-                let until = read.of([Tag::of(name.0, name.1)].into_iter()).end;
-                if until < ALWAYS.end {
-                    add(name, until, Some(Whose::Keys));
-                }
+        for name in dating::rewritten_keys(writes, &run.reads.dates) {
+            if let Some(until) = lives.of(name).and_then(|life| life.until()).filter(|&until| now < until) {
+                add(name, until, Some(Whose::Keys));
             }
         }
-        let Some(lives) = &run.lives else { return fence };
         for (name, key) in dating::dated_keys(writes) {
             add(name, key.at.max(now) + MAX_LATENESS, None);
             let life = lives.of(name).filter(|_| !key.is_cleared).unwrap_or_default();
@@ -89,7 +86,8 @@ impl Work {
     /// attempt again, and so comes back here.
     pub(crate) fn after_fence(&mut self, id: JobId, time: Time, now: Moment) -> Next {
         let restart = Next::Restart(Cause::PastFence, View::at(time));
-        let fence = self.jobs.get(&id).map(|job| &job.run.terms.fence);
+        let fence =
+            self.jobs.get(&id).filter(|job| job.restarts.has_been_late()).map(|job| &job.run.terms.fence);
         let Some(fence) = fence.filter(|fence| fence.limit.is_none_or(|limit| time < limit)) else {
             return restart;
         };
@@ -115,6 +113,9 @@ impl Work {
                 (Whose::Runs, Some(_)) => return restart,
                 (Whose::Runs, None) => _ = expired.insert(key.clone()),
             }
+        }
+        if job.restarts.is_punctual() {
+            return restart;
         }
         fence.dates.retain(|it| it.1 > snapshot);
         let mut attempt = Attempt::clone(submission.own_attempt());

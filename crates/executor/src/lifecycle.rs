@@ -185,7 +185,7 @@ impl Executor {
             Lookup::Needs(view) => return self.restart(id, Cause::CrowdedDates, &view, io),
         };
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        if !job.restarts.is_punctual() && job.run.terms.next_lead.is_zero() {
+        if job.restarts.has_been_late() && job.run.terms.next_lead.is_zero() {
             job.note_length_of_run(io.now());
         }
         let is_early = job.is_early(io.now());

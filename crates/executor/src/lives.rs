@@ -1,4 +1,4 @@
-//! Looks up the present dates of the keys to which a run gives new ones, once its function has returned.
+//! Looks up the present dates of the keys to which a run gives new ones, or that it has read and changed, once its function has returned.
 //!
 //! A renewal must be [saved before](crate::fence) the date that it replaces, whether or not the function has read the key.
 //! The lookup is a read at the run's snapshot, so a key that is not cached costs a trip to a store.
@@ -90,7 +90,10 @@ impl Work {
         let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_request()) else {
             return Lookup::Done(outcome, writes);
         };
-        let keys = dating::dated_keys(&writes);
+        let mut keys = dating::dated_keys(&writes);
+        for name in dating::rewritten_keys(&writes, &job.run.reads.dates) {
+            keys.entry(name).or_insert_with(Dated::never).is_overwritten = false;
+        }
         if keys.is_empty() {
             return Lookup::Done(outcome, writes);
         }

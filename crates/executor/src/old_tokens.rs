@@ -5,7 +5,8 @@
 //! in which the token has seen them all. Writes cannot wait, so a call that lacks them runs again once they have come.
 //!
 //! A token may also have lost references, so that it cannot tell whether its client saw some records. If a remove, or a put to
-//! versions, meets one of those, it is **undecided**, and its request is refused. So is one that still lacks the inserts
+//! versions, meets one of those, it is **undecided**, and its request is refused. So is one that may have seen an insert above
+//! that snapshot, one that still lacks the inserts
 //! in its call's last run, and one that meets an import whose time is lost, with a token from when that may have been loading.
 
 use hence_causal::{Time, View, rules};
@@ -62,6 +63,7 @@ impl Work {
             through = adds.seen_through(seen, snapshot);
             is_undecided &=
                 adds.stamps().iter().any(|&stamp| stamp.time() <= maybe_seen && !seen.contains(stamp));
+            is_undecided |= is_old && adds.may_have_seen_above(seen, through);
             // An import replaces its keys, so nothing in them is older.
             if may_predate_import && let Some(&oldest) = adds.stamps().first() {
                 if oldest.time() <= through {

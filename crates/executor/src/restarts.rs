@@ -51,6 +51,10 @@ impl Restarts {
         self.last == Some(Cause::BehindDates)
     }
 
+    pub fn has_been_late(&self) -> bool {
+        self.counts[Cause::PastFence as usize] > 0
+    }
+
     /// Whether the present run is one of those that never count after their fences.
     pub fn is_punctual(&self) -> bool {
         self.counts[Cause::PastFence as usize] < PUNCTUAL_RUNS

@@ -37,7 +37,7 @@ pub struct Run {
     /// The dates of the keys that it has read. For a live query or a mutation, also every key that its calls and their memos have read,
     /// here or elsewhere.
     pub reads: ReadSet,
-    /// Present once its function has returned, if that has given dates.
+    /// Present once its function has returned, if its writes depend on dates.
     pub lives: Option<Box<Lives>>,
     /// How far its time is [ahead](crate::ahead) of the clock as it begins.
     pub lead: Duration,

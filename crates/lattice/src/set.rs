@@ -54,6 +54,18 @@ impl Adds {
         seen.fold(token.snapshot(), Time::max)
     }
 
+    /// Whether `token` may have seen one of these inserts that lies above `through`.
+    pub fn may_have_seen_above(&self, token: &View, through: Time) -> bool {
+        let refers_below =
+            |time| token.references().iter().any(|it| through < it.time() && it.time() <= time);
+        let mut above = self.0.iter().filter(|stamp| stamp.time() > through);
+        above.any(
+            |&stamp| {
+                if stamp.ledger() == SEVERAL { refers_below(stamp.time()) } else { token.contains(stamp) }
+            },
+        )
+    }
+
     /// The stamps of the inserts, oldest first.
     pub fn stamps(&self) -> &[Stamp] {
         &self.0

@@ -121,8 +121,6 @@ pub struct RunId {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Seen {
     pub token: View,
-    /// What each remove says that it covers, by id and member.
-    pub removes: BTreeMap<(Text, Text), View>,
     /// The token could not tell what some write covers. So the run was to be refused, and only asked for a receipt.
     pub is_undecided: bool,
 }
@@ -376,11 +374,6 @@ impl History {
             }
         }
         tokens.iter().for_each(|token| seen.token.unite(token));
-        for (write, view) in confined() {
-            if let Op::RemoveSeen(member, _) = &write.op {
-                seen.removes.insert((write.ids[0].clone(), member.clone()), view.clone());
-            }
-        }
         seen
     }
 

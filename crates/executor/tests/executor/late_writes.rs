@@ -135,11 +135,15 @@ fn adds(millis: &[u64]) -> Adds {
 fn a_remove_never_covers_more_than_its_token_saw() {
     let mut collapsed = adds(&[1050, 1100]);
     collapsed.collapse(Time::from_millis(2000));
-    for adds in [adds(&[1050]), adds(&[1050, 1100]), collapsed] {
+    let plain = View::at(token().snapshot());
+    // It cannot cover its session's own add without the other, and must not leave that in silence.
+    for (adds, if_old) in
+        [(adds(&[1050]), plain), (adds(&[1050, 1100]), undecided()), (collapsed, undecided())]
+    {
         assert_eq!(covered(Duration::from_secs(19), Settings::default(), &adds), token());
         for millis in [20_050, 21_000, 86_400_000] {
             let covered = covered(Duration::from_millis(millis), Settings::default(), &adds);
-            assert_eq!(covered, View::at(token().snapshot()));
+            assert_eq!(covered, if_old);
         }
     }
 }
@@ -283,10 +287,7 @@ fn a_function_that_removes_from_another_set_in_each_run_still_ends() {
 fn a_longer_history_does_not_make_old_references_usable() {
     let (first_history, history) = (Some(Duration::from_secs(6)), Duration::from_secs(120));
     let settings = Settings { first_history, history, ..Settings::default() };
-    assert_eq!(
-        covered(Duration::from_secs(10), settings, &adds(&[1050, 1100])),
-        View::at(token().snapshot())
-    );
+    assert_eq!(covered(Duration::from_secs(10), settings, &adds(&[1050, 1100])), undecided());
 }
 
 fn stamp(number: usize) -> Stamp {

@@ -15,9 +15,11 @@ const APP: &str = "import * as hence from 'hence';
       carts: hence.set('carts'), notes: hence.register('notes'), calls: hence.counter('calls'),
       scores: hence.feed('scores', { keep: 3, /* ordered */ }), contacts: hence.set('contacts', { /* retirable */ }),
     };
+    const both = hence.memo((ctx, id) => Promise.all([families.notes.get(ctx, id), families.calls.get(ctx, id)]));
     async function take(ctx, [verb, id, ...rest], [name, method] = verb.split('.')) {
       const family = families[name];
       if (verb === 'work') for (let i = 0; i < id; i++) await families.notes.get(ctx, ctx.uuid());
+      else if (verb === 'recall') return both.get(ctx, id);
       else if (verb === 'log') console.log(id);
       else if (method === 'lasts') family.clear(ctx, id, { at: ctx.now() + rest[0] });
       else if (method === 'window') family.clear(ctx, id, { at: (Math.floor(ctx.now() / rest[0]) + 1) * rest[0] });
@@ -221,6 +223,25 @@ fn a_slow_call_counts_in_a_key_that_others_keep_alive() {
     }
     slow.join().unwrap();
     eventually("it has counted", || keep_alive(&mut rig));
+}
+
+#[test]
+fn a_slow_call_is_saved_beside_quick_ones_that_date_what_it_reads() {
+    let mut rig = Rig::new();
+    let (work, add) = (rig.work(700), json!(["calls.add", "ada", 1]));
+    let (window, heartbeat) = (json!(["calls.window", "ada", 300]), json!(["calls.lasts", "ada", 300]));
+    let rate_limit = (json!([add, window]), json!([["calls.get", "ada"], add, window, work]));
+    let memo =
+        (json!([heartbeat]), json!([["recall", "ada"], ["recall", "ada"], ["notes.put", "ada", 1], work]));
+    for (quick, slow) in [rate_limit, memo] {
+        rig.play(quick.clone());
+        let slow = rig.begin(slow);
+        while !slow.is_finished() {
+            rig.play(quick.clone());
+            sleep(Duration::from_millis(20));
+        }
+        slow.join().unwrap();
+    }
 }
 
 #[test]

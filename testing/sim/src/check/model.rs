@@ -286,32 +286,10 @@ impl<'a> Model<'a> {
         standing.into_iter().filter_map(|(name, edits)| Some((name, edits.last()?.value()))).collect()
     }
 
-    /// Whether an insert missed another of its member that is no newer.
-    fn is_contested(&self, insert: &Edit, name: &Text) -> bool {
-        let Some(Saved { stamp, saw, .. }) = insert.record.map(|record| &self.saved[record]) else {
-            return false;
-        };
-        let edits = self.edits[&(insert.family, insert.id)].iter();
-        let inserts = edits.filter(|edit| matches!(edit.change, Change::Insert { name: it } if it == name));
-        inserts.filter_map(|edit| edit.record).any(|other| {
-            Some(other) != insert.record
-                && self.saved[other].stamp.time() <= stamp.time()
-                && !saw.contains(other)
-        })
-    }
-
     fn saw(&self, later: &Edit, earlier: &Edit) -> bool {
         match (later.record, earlier.record) {
             (_, Some(record)) if later.is_only_seen() && later.record != Some(record) => {
-                let (seen, stamp) = (&self.history.runs[&later.run].seen, self.saved[record].stamp);
-                // An old token may leave a contested insert that it has seen. It must remove any other.
-                let covered = match later.change {
-                    Change::RemoveSeen { name } if self.is_contested(earlier, name) => {
-                        seen.removes.get(&(later.id.into(), name.clone()))
-                    }
-                    _ => None,
-                };
-                seen.token.contains(stamp) && covered.is_none_or(|view| view.contains(stamp))
+                self.history.runs[&later.run].seen.token.contains(self.saved[record].stamp)
             }
             (Some(later), Some(earlier)) => later == earlier || self.saved[later].saw.contains(earlier),
             _ => true,
