@@ -31,7 +31,7 @@ const NOTES: &str = "import { counter, memo, mutation, query, register } from 'h
     });
     const ids = Array.from({ length: 500 }, (_, id) => `${id}`);
     export const expireAll = mutation((ctx, { at, counted, prefix = '' }) => ids.forEach((id) => {
-      counted ? counts.clear(ctx, id, { at }) : notes.clear(ctx, prefix + id, { at }), counts.add(ctx, id, 1);
+      counts.add(ctx, id, 1), counted ? counts.clear(ctx, id, { at }) : notes.clear(ctx, prefix + id, { at });
     }));
     export const get = query((ctx, { id }) => noted.get(ctx, id));
     export const counted = query((ctx, { id }) => counts.get(ctx, id));";

@@ -221,7 +221,11 @@ fn a_job_that_keeps_throwing_or_has_lost_its_function_fails_and_can_be_retried_o
     let [throws, gone] = [2, 4].map(uuid::Uuid::from_u128);
     let lines =
         [(throws, "report"), (gone, "gone")].map(|(id, name)| line_of_job(id.as_u128(), name, json!({}), 9));
-    import_while_stopped(&cluster, &lines.join("\n"));
+    std::fs::write(cluster.scratch.path().join("lost.jsonl"), lines.join("\n")).unwrap();
+    cluster.deploy(&cluster.write_app("jobs", &format!("{APP}\nexport const gone = mutation(() => {{}});")));
+    for command in ["scale jobs --max 0", "import jobs lost.jsonl", "rollback jobs", "scale jobs --max 3"] {
+        cluster.run(command);
+    }
     await_counts(&cluster, [0, 0, 2]);
     assert_eq!(client.call("read", json!("report")).ok(), Value::Null);
 
