@@ -6,6 +6,6 @@
 
 **Fix.** A write's own sweep that finds a backlog removes nothing, and asks for the key's shared sweep of the next second.
 
-**Test.** `the_sweeps_of_a_busy_record…` in `crates/runtime/tests/sweeps.rs`.
+**Test.** `the_sweeps_of_a_busy_record…` in `crates/runtime/tests/indexes.rs`.
 
 **Cost.** A record with 64 entries or more is swept one to two seconds later.

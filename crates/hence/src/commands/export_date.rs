@@ -107,8 +107,12 @@ impl ExportDate {
 
     /// Has every member of every ledger refuse the keys from before the dates that have been read, if cluster time has reached those.
     pub fn expire_keys(&self, cluster: &Cluster, app: &str) -> Result<()> {
+        // A reader would ignore a deletion whose version is from before the export.
+        let is_due = |it: &mut Header| it.stream.is_none() || it.exported <= self.applied.load(SeqCst);
         // The lock holds the reading back meanwhile.
-        for Header { used, apps, stream, .. } in self.used.lock().expect("a panic aborts").drain(..) {
+        for Header { used, apps, stream, .. } in
+            self.used.lock().expect("a panic aborts").extract_if(.., is_due)
+        {
             match stream {
                 Some(ids) => ids.save(cluster, app)?,
                 None => used_keys::save(cluster, app, &used, &apps)?,

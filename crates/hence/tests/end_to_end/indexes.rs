@@ -33,13 +33,11 @@ pub fn write(client: &mut Client, steps: Value) {
     client.call("write", json!({ "steps": steps })).ok();
 }
 
-/// Nothing may follow a date on its key, as that may have passed.
-fn two_steps(random: &mut Rng, now: u64) -> Vec<Value> {
-    let [first, second] = [(); 2].map(|()| random_step(random, now));
-    let follows_date = first[3].get("at").is_some()
-        && first[1] == "clear"
-        && [0, 2].iter().all(|at| first[at] == second[at]);
-    if follows_date { vec![first] } else { vec![first, second] }
+/// Whether the second step writes or dates a key that the first has dated. That is refused if the date has passed.
+fn follows_date([first, second]: &[Value; 2]) -> bool {
+    let is_date = |step: &Value| step[1] == "clear" && step.get(3).is_some();
+    let is_plain_clear = second[1] == "clear" && !is_date(second);
+    is_date(first) && !is_plain_clear && [0, 2].iter().all(|at| first[at] == second[at])
 }
 
 fn random_step(random: &mut Rng, now: u64) -> Value {
@@ -82,7 +80,14 @@ fn under_load(client: &Client, may_be_unbuilt: bool, work: impl Fn(&dyn Fn()) + 
         while !is_done.load(SeqCst) {
             let now = client.call("now", json!({})).ok().as_u64().unwrap();
             let function = ["write", "writeAndCompare", "check"][number % 3];
-            let answer = client.call(function, json!({ "steps": two_steps(random, now) }));
+            let steps = [random_step(random, now), random_step(random, now)];
+            let answer = client.call(function, json!({ "steps": steps }));
+            if answer.status == 422
+                && follows_date(&steps)
+                && answer.thrown().contains("a date that has passed")
+            {
+                continue;
+            }
             if function != "write"
                 && !(may_be_unbuilt && answer.status == 422 && answer.thrown().contains(NOT_BUILT))
             {

@@ -1,4 +1,4 @@
-//! What one run of an index's sweep does. This host schedules none for a put, so a record's dead entries pile up.
+//! What an engine does for an index. This host schedules no sweep for a put, so a record's dead entries pile up.
 
 mod support;
 
@@ -40,4 +40,20 @@ fn the_sweeps_of_a_busy_record_leave_its_backlog_to_one() {
         app.call("$sweep", &jobs[0]);
         assert_eq!(state(&app), (1, jobs));
     }
+}
+
+/// A deploy refuses most such code, but not that whose chance gives the same twice, nor what is deployed already.
+#[test]
+fn an_engine_whose_top_level_gives_an_index_another_constant_refuses_its_puts() {
+    let mut bundle = support::bundle(
+        "import { index } from 'hence';
+         const seed = Math.random();
+         index('all', registers, () => [{ in: '', by: seed }]);
+         export const put = mutation((ctx) => registers.put(ctx, 'id', 1));",
+    );
+    bundle.manifest = Some(App::as_deployed(&bundle, Default::default()).runtime.manifest().clone());
+    let mut app = App::as_deployed(&bundle, Default::default());
+    let answer = app.call("put", "{}");
+    assert!(answer.contains("random number of the top level"), "{answer}");
+    assert!(app.host.values.is_empty());
 }
