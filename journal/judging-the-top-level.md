@@ -65,3 +65,7 @@ So is the size of a cache, for an app that reaches into a package to read it.
 An object that a listed package makes during a call, and keeps, is not guarded. So an app could count in a property that it adds to one, such as a validator that ajv has just compiled and cached.
 To guard all that a package has kept by the time that it returns would refuse ordinary code. json5 keeps its last result in a variable, and ajv its last errors, and an app may well change either.
 Nothing in a call tells an object that will be handed out again from one that was only left behind.
+
+An object that the app gave a listed package, and does not hold, may be changed by that package's trusted code. If such code counted in it, the ids would repeat.
+The first version of this judge refused that, and [broke ordinary uses](bugs/given-objects-were-refused.md). msgpackr and cbor-x are the packages that are known to count so, and their lines bar it.
+`known_issue_an_app_can_count_in_an_object_that_it_gave_a_reviewed_package` keeps the case.

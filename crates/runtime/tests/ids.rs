@@ -258,3 +258,12 @@ fn known_issue_an_app_can_count_in_an_object_that_a_reviewed_package_makes_on_fi
     let body = "const it = shared(); return it.n++";
     assert_refused(&answer("node_modules/zod/a.js", package, top_level, body), body);
 }
+
+#[test]
+#[should_panic(expected = "bump(): 1")]
+fn known_issue_an_app_can_count_in_an_object_that_it_gave_a_reviewed_package() {
+    let package = "let kept; export const keep = (it) => { kept = it }, bump = () => ++kept.n";
+    let file = "node_modules/moment/a.js";
+    let top_level = format!("import {{ keep, bump }} from '{file}'; keep({{ n: 0 }})");
+    assert_refused(&answer(file, package, &top_level, "return bump()"), "bump()");
+}
