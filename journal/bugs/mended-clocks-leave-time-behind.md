@@ -6,10 +6,12 @@
 
 **Cause.** The controllers took NTP's date, an hour before the ledgers' time, so cluster time ran slow to meet it. They then took the mending for a jump, and ignored it.
 
-**Fix.** The date follows a jump forward as far as the time that the ledgers have closed, as that makes nothing due. If the clocks are then within 30 s, it follows them as usual. A controller that an operator has told to accept the earlier date does not do this.
+**Fix.** If the date is over 30 s behind the time that the ledgers have closed, and the clocks jump to that time or beyond, the date comes that far with them. That makes nothing due. It goes back if the clocks do. A controller that an operator has told to accept the earlier date does not follow at all.
+
+**What failed first.** The date followed any jump as far as the closed time, and an independent test found two faults in that. While the clocks were wrongly ahead, each failover's lead went into the date for good: 1.1 s after twelve. And controllers that had restarted since an operator accepted an earlier date followed a passing jump of an hour, and refused every fresh JWT from then on.
 
 The other direction has no fix. Machines that boot with a time server that is a day fast show just what they would after a day's downtime.
 
-**Test.** `the_date_catches_up_with_cluster_time_when_slow_clocks_are_mended`.
+**Tests.** `the_date_catches_up_with_cluster_time_when_slow_clocks_are_mended`, and the two after it.
 
-**Cost.** If the clocks are over 30 s ahead of cluster time once mended, as after a long downtime, the rest still needs `hence clock accept`. Cluster time no longer falls further behind meanwhile.
+**Cost.** If the clocks are over 30 s ahead of cluster time once mended, as after a long downtime, the rest still needs `hence clock accept`. Cluster time no longer falls further behind meanwhile. Restarted controllers cannot tell a mending from a wrong jump to cluster time, so they judge JWTs by such a jump for as long as it lasts.

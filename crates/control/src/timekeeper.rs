@@ -1,6 +1,6 @@
 //! The date that a controller gives.
 //!
-//! **Rule 911: the date moves by more than [`MAX_STEP`](hence_wire::clock::MAX_STEP) only on an operator's word.** Through a
+//! **Rule 911: the date moves by more than [`MAX_STEP`] only on an operator's word,** unless it only catches up with cluster time. Through a
 //! larger jump of the wall clocks it goes on by elapsed time.
 //!
 //! **Rule 912: a controller gives no date until it has proof of one.** Every controller and storage node counts on from the last
@@ -16,7 +16,7 @@
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
-use hence_wire::clock::{ClockStatus, DateBounds, Mark, agree};
+use hence_wire::clock::{ClockStatus, DateBounds, MAX_STEP, Mark, agree};
 use hence_wire::message::control::Report;
 use hence_wire::{Io, Moment};
 
@@ -48,6 +48,8 @@ enum Basis {
     FirstMachines,
     #[default]
     Clocks,
+    /// It has jumped from this date to cluster time. It goes back if the clocks do, as that jump was then their fault.
+    CaughtUp(Mark),
     Operator,
 }
 
@@ -94,13 +96,21 @@ impl Timekeeper {
     }
 
     /// Returns the date, which has been `counted` on, after it has followed the `walls` as far as it may.
-    fn follow(&self, walls: DateBounds, counted: Time, closed: Time, io: &dyn Io) -> Time {
-        // Clocks that were slow when the cluster started have left the date behind cluster time. When they are mended it can
-        // come that far with them, which makes nothing due.
-        let may_catch_up = self.basis != Basis::Operator && !agree(walls.nearest(counted), counted);
-        let date = if may_catch_up { counted.max(closed.min(walls.nearest(counted))) } else { counted };
-        let nearest = walls.nearest(date);
-        if agree(nearest, date) || !rules::holds(911) { refine(nearest, walls, io) } else { date }
+    fn follow(&mut self, walls: DateBounds, counted: Time, closed: Time, io: &dyn Io) -> Time {
+        let (now, nearest) = (io.now(), walls.nearest(counted));
+        let is_shown = |date| agree(walls.nearest(date), date);
+        // Clocks that were slow when the cluster started have left the date far behind cluster time. Once they are mended they are
+        // not behind that, and the date can come that far with them, which makes nothing due.
+        let is_mended = closed > counted + MAX_STEP && nearest + MAX_STEP >= closed;
+        match self.basis {
+            _ if is_shown(counted) || !rules::holds(911) => refine(nearest, walls, io),
+            Basis::CaughtUp(former) if is_shown(former.at(now)) => former.at(now),
+            Basis::Clocks | Basis::CaughtUp(_) if is_mended => {
+                self.basis = Basis::CaughtUp(Mark { time: counted, moment: now });
+                closed.min(nearest)
+            }
+            _ => counted,
+        }
     }
 
     /// The date by elapsed time alone.

@@ -124,33 +124,60 @@ fn a_machine_with_many_addresses_has_one_vote_on_the_date() {
     assert!(cluster.error() < ms(1000));
 }
 
-/// The machines boot while their time server is an hour slow. The stand-in ledger's time goes on by its own clock, which is right.
-#[test]
-fn the_date_catches_up_with_cluster_time_when_slow_clocks_are_mended() {
+fn set_clocks(cluster: &mut Cluster, error: i64) {
+    cluster.controllers.into_iter().for_each(|host| cluster.world.set_wall_error(host, error));
+    cluster.world.run_for(ms(4000));
+}
+
+/// How far the date is behind the stand-in ledger's time, which goes by its own wall clock, in whole minutes.
+fn lag(cluster: &Cluster) -> u64 {
+    let closed = cluster.world.inspect::<Ledger>(cluster.ledger).unwrap().closed;
+    (closed + ms(10_000)).since(cluster.gateway(0).uplink.pulse().date).as_secs() / 60
+}
+
+/// The controllers have started with a date that is an hour behind cluster time, and do not know why.
+fn an_hour_behind() -> Cluster {
     let mut cluster = Cluster::start();
-    let set_clocks = |cluster: &mut Cluster, error| {
-        cluster.controllers.into_iter().for_each(|host| cluster.world.set_wall_error(host, error));
-        cluster.world.run_for(ms(2000));
-    };
     set_clocks(&mut cluster, -3600);
-    // That stands for NTP's word, which the simulated machines never give for a wrong clock.
     cluster.accept_clocks();
     for index in 0..3 {
         cluster.world.kill(cluster.controllers[index]);
         cluster.start_controller(index);
     }
     cluster.world.run_for(ms(12_000));
-    let lag = |cluster: &Cluster| {
-        let closed = cluster.world.inspect::<Ledger>(cluster.ledger).unwrap().closed;
-        closed.since(cluster.gateway(0).uplink.pulse().date)
-    };
-    assert!(lag(&cluster) > ms(3_500_000));
+    assert_eq!(lag(&cluster), 60);
+    cluster
+}
+
+#[test]
+fn the_date_catches_up_with_cluster_time_when_slow_clocks_are_mended() {
+    let mut cluster = an_hour_behind();
     set_clocks(&mut cluster, 0);
-    assert!(lag(&cluster) < ms(1000));
+    assert_eq!(lag(&cluster), 0);
 
     // After an operator's word, the same jump is taken for a fault.
     set_clocks(&mut cluster, -3600);
     cluster.accept_clocks();
     set_clocks(&mut cluster, 0);
-    assert!(lag(&cluster) > ms(3_500_000));
+    assert_eq!(lag(&cluster), 60);
+}
+
+#[test]
+fn a_date_that_is_behind_cluster_time_is_left_as_it_was_by_a_jump_that_does_not_last() {
+    let mut cluster = an_hour_behind();
+    set_clocks(&mut cluster, -1800);
+    assert_eq!(lag(&cluster), 60);
+    set_clocks(&mut cluster, 0);
+    set_clocks(&mut cluster, -3600);
+    assert_eq!(lag(&cluster), 60);
+}
+
+/// The ledger's lead stands for that of a new leader.
+#[test]
+fn a_failover_does_not_move_the_date_while_the_clocks_are_far_ahead() {
+    let mut cluster = Cluster::start();
+    set_clocks(&mut cluster, DAY);
+    cluster.world.set_wall_error(cluster.world.host_of(cluster.ledger), 5);
+    cluster.world.run_for(ms(4000));
+    assert!(distance(cluster.gateway(0).uplink.pulse().date, GENESIS + cluster.world.now()) < ms(1000));
 }
