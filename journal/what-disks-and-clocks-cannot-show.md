@@ -14,6 +14,8 @@ The wrong assumption was that a controller must know of the lost write. It need 
 | **Also note the closed times, and sync those** | Images from within a reservation (0.4 s) and a note (0.2 s) of the crash | Five syncs a second at each controller, and no message. Chosen |
 | A write's answer waits until a controller has synced a note of it | Nothing | A second round trip and a second sync in a row for every write, and no writes while the controllers are away. An earlier message for each batch, with no wait, took a controller of 1,000 machines [from 7,800 packets a second to 13,800](disks-without-guessing.md). Not built |
 
+An idle controller of a local cluster now writes 20 KiB a second, where it wrote none. It used 39 to 45 ms of CPU a second in three runs, against 25 and 28 ms before. That compares a debug build with a release build on a busy machine, so it overstates the cost.
+
 We had [turned the second down](disks-without-guessing.md) because it stops a ledger whose images lack no write. But nothing can tell that from the case above, and the manual already said that the ledgers wait.
 
 No design that keeps controllers off a write's path can close what is left. Take images, answer one write, and crash before any other disk has heard of anything later. Every disk that comes back is then the same as if the crash had come at the moment of the images.
