@@ -249,6 +249,29 @@ fn rule_84_an_edit_that_has_sat_out_an_unseen_pause_does_not_undo_a_later_one() 
     }
 }
 
+#[test]
+fn edits_of_different_things_that_were_sent_together_are_all_made_at_the_first_try() {
+    let mut cluster = Cluster::start();
+    cluster.edit(0, deploy("one", Manifest::default())).unwrap();
+    let tickets = Vec::from_iter((0..10).map(|id| ticket(&mut cluster, 0, id)));
+    // A deploy has the most steps to take.
+    let slow = Box::new(Command::EditOnce(deploy("two", Manifest::default()), tickets[0]));
+    cluster.world.send(cluster.client, Peer::At(cluster.controller(0)), Admin::Ask { id: 0, command: slow });
+    for &ticket in &tickets[1..] {
+        let key =
+            AppKey { label: ticket.id.to_string().into(), hash: [ticket.id as u8; 32], made: Time::ZERO };
+        let command = Box::new(Command::EditOnce(Edit::AddKey { app: "app".into(), key }, ticket));
+        cluster.world.send(
+            cluster.client,
+            Peer::At(cluster.controller(0)),
+            Admin::Ask { id: ticket.id, command },
+        );
+    }
+    cluster.world.run_for(ms(2000));
+    let app = &cluster.registry.map().apps["app"];
+    assert_eq!((app.keys.len(), app.earlier.len()), (9, 1));
+}
+
 /// Its code may have been long on its way.
 #[test]
 fn a_deploy_is_declined_only_for_a_later_change_to_the_same_apps_code() {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hence_wire::map::{AppKey, Map};
 use hence_wire::message::admin::Edit;
 use hence_wire::message::control::{Control, Grant, Renewal};
+use hence_wire::message::invoke::Bundle;
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 
 use crate::cluster::{Cluster, deploy, ms};
@@ -51,12 +52,20 @@ fn a_new_key_or_deploy_outlasts_the_lease_of_a_gateway_that_lacks_it() {
     let key = AppKey { label: "new".into(), hash: [1; 32], made: Default::default() };
     outlasts_the_lease_of_a_gateway_that_lacks_it(&Edit::AddKey { app: "app".into(), key });
     outlasts_the_lease_of_a_gateway_that_lacks_it(&deploy("other code", Default::default()));
+    let from = hence_control::code_id(&Bundle::of("code"));
+    outlasts_the_lease_of_a_gateway_that_lacks_it(&Edit::Rollback {
+        app: "app".into(),
+        from,
+        allow_loss: Vec::new(),
+    });
 }
 
 fn outlasts_the_lease_of_a_gateway_that_lacks_it(edit: &Edit) {
     for reached in [&[][..], &[1, 2], &[0, 1, 2]] {
         let mut cluster = Cluster::start();
-        cluster.edit(0, deploy("code", Default::default())).unwrap();
+        for code in ["earlier code", "code"] {
+            cluster.edit(0, deploy(code, Default::default())).unwrap();
+        }
         let (host, all) =
             (cluster.world.add_host("unlisted"), [0, 1, 2].map(|it| Peer::At(cluster.controller(it))));
         let (map, leases) = (cluster.registry.map(), BTreeMap::new());

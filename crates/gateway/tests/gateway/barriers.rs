@@ -167,7 +167,16 @@ fn a_gateway_without_a_lease_refuses_nothing_for_good_on_the_word_of_its_map() {
 
 #[test]
 fn a_gateway_that_is_cut_off_from_all_does_not_refuse_a_new_key() {
-    let mut rig = Rig::new(1, Duration::ZERO);
+    call_with_a_new_key_after_a_cut(Rig::new(1, Duration::ZERO), 0);
+}
+
+/// Its peers would confirm a lease that was running, so the command that makes the key waits that out.
+#[test]
+fn a_gateway_that_is_cut_off_from_controllers_alone_does_not_refuse_a_new_key() {
+    call_with_a_new_key_after_a_cut(crate::probes::rig_with_peers(&[true, true]).0, 1250);
+}
+
+fn call_with_a_new_key_after_a_cut(mut rig: Rig, command_millis: u32) {
     let keys = std::cell::RefCell::new(Default::default());
     rig.set(&[0, 1, 2], |controller| {
         keys.replace(std::mem::take(&mut controller.map.apps.get_mut("app").unwrap().keys));
@@ -179,6 +188,7 @@ fn a_gateway_that_is_cut_off_from_all_does_not_refuse_a_new_key() {
         controller.map.apps.get_mut("app").unwrap().keys.clone_from(&keys.borrow());
         controller.map.version += 1;
     });
+    rig.run(command_millis);
     let ticket = rig.send(call("echo", None));
     rig.run(2100);
     assert_eq!(rig.calls[ticket].status, Some(503), "a key of the present map is refused");
