@@ -37,7 +37,7 @@ The one return was a session that read its own past date while a concurrent late
 
 - **A lookup** (`executor/src/lives.rs`). A run that dates a key learns the key's present date, so that a renewal can be fenced there.
 - **Two forms of date,** from level 2 on (`lattice/src/life.rs`). They cover a date that the run could not see. A late `Renew` does nothing. A late `Begin`, from a run that took nothing from the key, goes into the next life with its own writes. Stored records keep their meaning.
-- **A second look** (`executor/src/fence.rs`). From its third run, a request that misses its fence reads the keys at the ledger's time. If others have renewed them, the same attempt goes out with a later fence.
+- **A second look** (`executor/src/fence.rs`). A request that misses its fence reads the keys at the ledger's time. If others have renewed them, the same attempt goes out with a later fence; for keys that it has read, only from its third run.
 - **A lead** (`executor/src/ahead.rs`). If a key really expired under the second run, the next takes as its time that at which it should end, and waits for it. An existing test renews 1,000 keys of which one expires every 30 ms. It had passed only because its third run brought expired keys back.
 
 ## Wrong guesses
@@ -45,6 +45,7 @@ The one return was a session that read its own past date while a concurrent late
 - The second look first used only the cache. With a cache of 1 KB, or one that had fallen behind, requests were never answered (seeds 23 and 45 of `--focus dates`).
 - A record's earlier dates for a key were first saved as renewals. One of them could take the key over, and the last date then revived it (seed 33). All now repeat the last.
 - A lead was first given after three runs, and was taken back unless a key's last end was the very date that the run had seen. An independent test starved a slow call of a rate limit, whose key had had several windows since.
+- Only a third run was at first given the second look, so a call of 16 s with a rate limit of 5 s ran out of time.
 - The fence first took a key's date from the run's reads. A memo lends each of its keys the dates of all, so the same test starved a write to a key that never had one. The date is now looked up.
 
 ## What cannot be had
@@ -63,6 +64,7 @@ the key's life after each of those changes. Nor can such a request be refused, a
 
 ## The simulation
 
-`check/lives.rs` now holds what a reader would find against six promises, and knows nothing of how dates are kept. Which edits survive is asked of the lattice, and `values` shows that every read agrees.
+`check/lives.rs` now holds what a reader would find against eight promises, and knows nothing of how dates are kept. Which edits survive is asked of the lattice, and `values` shows that every read agrees.
+An independent reader found that the first six promises missed three things that the old model had checked: that a date takes effect, that the latest concurrent one counts, and that a past one empties the key. Two more cover those.
 With the earlier fences and ops put back, it failed 13 of the first 40 seeds: in 12 expired data came back, and in one a write outlasted its own date.
 It also found two bugs in this work before any user could: the one above, and a past date that moved a key's last end back (seed 68).

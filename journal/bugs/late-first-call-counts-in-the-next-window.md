@@ -22,9 +22,9 @@ Going by the later date's stamp in its place failed 1 seed of 100 under `--focus
 
 ## The fix
 
-The executor [looks up](../late-dates.md) the key's date. If the key has the call's own date already, a late add expires with that window, as before. Otherwise the run must be saved before its own date, or run again.
-A function may outlast its date every time. So from the third run on, the executor reads the key once that date has passed. If nobody has dated it since, the add has expired and is left out. If somebody has, the call runs again.
+The executor [looks up](../late-dates.md) the key's date. If the key has the call's own date already, a late add expires with that window, as before. If it has none, the run is fenced at its own date.
+A function may outlast its date every time. So if the run is late, the executor reads the key again. If nobody has dated it since, the add has expired and is left out. If somebody has, the call runs again.
 No write is dropped from a key that others have kept alive, which is what the second way did.
 
-It costs a lookup for each call, and a rerun for a first call that straddles a window's end.
-Tests: `a_late_first_call_is_not_counted_in_the_next_window_however_often_it_is_late` and `a_slow_call_counts_in_a_key_that_others_keep_alive`. `lattice/tests/lives.rs` has a test of each loss above.
+It costs a lookup for each call, and a second read or a rerun for a first call that straddles a window's end.
+Tests: `a_late_first_call_is_not_counted_in_the_next_window` and `a_slow_call_counts_in_a_key_that_others_keep_alive`. `lattice/tests/lives.rs` has a test of each loss above.

@@ -9,10 +9,10 @@
 //! - **No write outlasts its own date by joining a later life.** If its key has that date already, the key's next life turns
 //!   it away. Otherwise the run is saved before that date.
 //!
-//! A function may always take longer than that. So when a request is late again, it [looks](Work::after_fence) at what has become
-//! of the keys. If one has expired, its next run has a [lead](crate::ahead). If none has, its third may count after all.
-//! Any run that gives a date is also saved within [`MAX_LATENESS`] of it, as a later
-//! record would not be judged at its own time.
+//! A function may always take longer than that, so a run that is late [looks](Work::after_fence) at what has become of its keys.
+//! If others have renewed them it may count after all. If one has expired in two runs, the next has a [lead](crate::ahead).
+//!
+//! Any run that gives a date is also saved within [`MAX_LATENESS`] of it, as a later record would not be judged at its own time.
 
 use hence_causal::{Time, View};
 use hence_lattice::{Family, Key, MAX_LATENESS, Write};
@@ -31,21 +31,24 @@ use crate::work::Work;
 pub struct Fence {
     /// After this time the run cannot count.
     limit: Option<Time>,
-    /// Times after which it may still count, unless it is [punctual](crate::restarts::Restarts::is_punctual).
+    /// Times after which it may still count.
     dates: Vec<(Key, Time, Whose)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Whose {
-    /// The key's. Others may have renewed it since.
-    Keys,
+    /// That of a key which the run renews. Others may have done so since.
+    Renewed,
+    /// That of a key which it has read. A clear could pass for such a renewal, so a [punctual](crate::restarts::Restarts::is_punctual)
+    /// run does not go by one.
+    Read,
     /// The run's own, for a key that had none. Its writes have then expired, unless others have kept the key alive.
     Runs,
 }
 
 impl Fence {
     /// That of a run at `now`.
-    pub fn of(writes: &[Write], run: &Run, now: Time, is_punctual: bool) -> Fence {
+    pub fn of(writes: &[Write], run: &Run, now: Time) -> Fence {
         let mut fence = Fence::default();
         let Some(lives) = &run.lives else { return fence };
         let mut add = |(family, id): (Family, &str), time, whose: Option<Whose>| match whose {
@@ -54,17 +57,17 @@ impl Fence {
         };
         for name in dating::rewritten_keys(writes, &run.reads.dates) {
             if let Some(until) = lives.of(name).and_then(|life| life.until()).filter(|&until| now < until) {
-                add(name, until, Some(Whose::Keys));
+                add(name, until, Some(Whose::Read));
             }
         }
         for (name, key) in dating::dated_keys(writes) {
             add(name, key.at.max(now) + MAX_LATENESS, None);
             let life = lives.of(name).filter(|_| !key.is_cleared).unwrap_or_default();
             match life.until().filter(|&until| now < until) {
-                Some(until) if until < key.at => add(name, until, Some(Whose::Keys)),
-                until if !key.is_changed || key.at <= now || until == Some(key.at) => {}
-                None if !key.is_cleared => add(name, key.at, Some(Whose::Runs)),
-                _ if is_punctual => add(name, key.at, None),
+                Some(until) if until < key.at => add(name, until, Some(Whose::Renewed)),
+                None if key.is_changed && !key.is_cleared && now < key.at => {
+                    add(name, key.at, Some(Whose::Runs))
+                }
                 _ => {}
             }
         }
@@ -86,8 +89,7 @@ impl Work {
     /// attempt again, and so comes back here.
     pub(crate) fn after_fence(&mut self, id: JobId, time: Time, now: Moment) -> Next {
         let restart = Next::Restart(Cause::PastFence, View::at(time));
-        let fence =
-            self.jobs.get(&id).filter(|job| job.restarts.has_been_late()).map(|job| &job.run.terms.fence);
+        let fence = self.jobs.get(&id).map(|job| &job.run.terms.fence);
         let Some(fence) = fence.filter(|fence| fence.limit.is_none_or(|limit| time < limit)) else {
             return restart;
         };
@@ -102,19 +104,21 @@ impl Work {
             submission.turned_down(now);
             return Next::Wait;
         };
-        let mut expired = SecretSet::default();
+        let (mut expired, mut must_run_again) = (SecretSet::default(), false);
         for ((key, date, whose), life) in fence.dates.iter_mut().filter(|it| it.1 <= snapshot).zip(lives) {
-            match (*whose, life.until().filter(|&until| until > snapshot)) {
-                (Whose::Keys, Some(until)) if life.ended() <= job.scope.now => *date = until,
-                (Whose::Keys, _) => {
-                    job.restarts.lead = job.run.terms.next_lead;
-                    return restart;
-                }
-                (Whose::Runs, Some(_)) => return restart,
+            // The date of a life that has gone on from the run's time.
+            let until = life.until().filter(|&until| until > snapshot && life.ended() <= job.scope.now);
+            match (*whose, until) {
                 (Whose::Runs, None) => _ = expired.insert(key.clone()),
+                (Whose::Runs, Some(_)) => must_run_again = true,
+                (_, Some(until)) => {
+                    *date = until;
+                    must_run_again |= *whose == Whose::Read && job.restarts.is_punctual();
+                }
+                (_, None) => (job.restarts.lead, must_run_again) = (job.run.terms.next_lead, true),
             }
         }
-        if job.restarts.is_punctual() {
+        if must_run_again {
             return restart;
         }
         fence.dates.retain(|it| it.1 > snapshot);

@@ -289,7 +289,7 @@ impl Executor {
 
     fn commit(&mut self, id: JobId, outcome: Outcome, writes: Vec<Write>, io: &mut dyn Io) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        job.run.terms.fence = Fence::of(&writes, &job.run, job.scope.now, job.restarts.is_punctual());
+        job.run.terms.fence = Fence::of(&writes, &job.run, job.scope.now);
         job.run.terms.fence_of_sweeps.into_iter().for_each(|time| job.run.terms.fence.lower(time));
         match attempts::of_run(job, outcome, writes, &self.runner.programs, io.now()) {
             Some(attempt) => self.begin_attempt(id, attempt, io),

@@ -110,7 +110,7 @@ impl Work {
                 && !lives.has_read((family, id), job.scope.now)
                 && !is_referenced
                 && !is_cleared
-                && job.restarts.is_punctual();
+                && !job.restarts.has_been_late();
             let is_oversized = lives.has_oversized && family.kind() == Kind::Versions;
             if is_plain_put || is_oversized || lives.found.contains_key(&key) {
                 continue;

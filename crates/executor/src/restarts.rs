@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// A request that keeps losing its snapshot may do better on another executor.
 const MAX_LOST_SNAPSHOTS: u8 = 2;
-/// So many runs begin again as soon as they miss their fences. Later ones look for another way, as each may outlast some date.
+/// So many runs must be saved before the dates that they have read. Later ones may go by renewals, as each may outlast some date.
 const PUNCTUAL_RUNS: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,7 +55,7 @@ impl Restarts {
         self.counts[Cause::PastFence as usize] > 0
     }
 
-    /// Whether the present run is one of those that never count after their fences.
+    /// Whether the present run must be saved before the dates that it has read.
     pub fn is_punctual(&self) -> bool {
         self.counts[Cause::PastFence as usize] < PUNCTUAL_RUNS
     }

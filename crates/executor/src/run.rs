@@ -1,7 +1,6 @@
 //! What one run of a job has gathered. A [restart](crate::restarts) drops all of it.
 
-use std::collections::BTreeMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;

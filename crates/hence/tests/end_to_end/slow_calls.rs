@@ -190,19 +190,23 @@ fn a_deploy_runs_no_call_again_for_a_guard_that_an_earlier_one_has_added() {
 }
 
 #[test]
-fn a_late_first_call_is_not_counted_in_the_next_window_however_often_it_is_late() {
+fn a_late_first_call_is_not_counted_in_the_next_window() {
     let mut rig = Rig::new();
     let work = rig.work(600);
-    for (id, runs) in [("late once", 1), ("late thrice", 3)] {
+    for id in ["first user", "second user"] {
         let slow = rig.begin(json!([["calls.add", id, 1000], ["calls.lasts", id, 20], ["log", id], work]));
-        while rig.cluster.run("logs shop").matches(id).count() < runs && !slow.is_finished() {}
+        rig.await_log(id);
         sleep(Duration::from_millis(30));
         let next = rig.play(json!([["calls.add", id, 1], ["calls.lasts", id, HOUR_MS]])).0;
         let is_of_last_window = slow.join().unwrap().0 + 20 < next;
         assert!(!is_of_last_window || rig.read(json!(["calls.get", id])).1 == 1, "{id}");
     }
     // With nobody else, a call that always outlasts its date is still answered.
-    rig.play(json!([["calls.add", "bob", 1], ["calls.lasts", "bob", 1], work]));
+    rig.play(json!([["calls.add", "bob", 1], ["calls.lasts", "bob", 1], ["log", "by itself"], work]));
+    let logs = eventually("it is logged", || {
+        Some(rig.cluster.run("logs shop")).filter(|it| it.contains("by itself"))
+    });
+    assert!(logs.matches("by itself").count() < 3, "it has run again and again: {logs}");
     assert_eq!(rig.read(json!(["calls.get", "bob"])).1, 0);
 }
 

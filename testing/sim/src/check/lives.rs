@@ -40,6 +40,8 @@ const PROMISES: &[(&str, Promise)] = &[
     ("is gone, though no clear or date is to blame", |it, place| it.is_kept(place)),
     ("has outlasted its own date", |it, place| it.keeps_to_its_window(place)),
     ("has seen every other date, and yet a later one counts", |it, place| it.replaces(place)),
+    ("has been ignored, or has lost to an earlier date that did not see it", |it, place| it.counts(place)),
+    ("had passed, and yet has not emptied the key", |it, place| it.empties(place)),
     ("is a renewal from before the key's date, and yet the value has expired", |it, place| it.renews(place)),
     ("has carried what its request read into the key's next life", |it, place| it.carries_nothing(place)),
 ];
@@ -181,6 +183,32 @@ impl<'m> Timeline<'m> {
         self.last_date(place).filter(|&(last, at)| last == place && at >= self.now(place)).is_none_or(
             |(_, at)| self.fates[place].date_after <= Some(at) || self.missed(place).next().is_some(),
         )
+    }
+
+    /// Whether some date passed between its request's time and its stamp.
+    fn may_be_late(&self, place: usize) -> bool {
+        let earlier = 0..self.siblings(place).start;
+        earlier.filter_map(|it| self.date(it)).any(|at| self.now(place) < at && at <= self.saved(place))
+    }
+
+    /// The key lasts at least until a date, unless it is cleared or a request that saw that date replaces it.
+    fn counts(&self, place: usize) -> bool {
+        let date = self.last_date(place).filter(|&(last, _)| last == place && !self.may_be_late(place));
+        let Some((_, at)) = date else { return true };
+        let replaces = |it: usize| self.is_clear(it) || (self.date(it).is_some() && self.saw(it, place));
+        let stands =
+            |&it: &usize| self.saved(it) < at && !self.siblings(it).any(|it| it > place && replaces(it));
+        (place..self.edits.len()).take_while(stands).all(|it| self.fates[it].date_after >= Some(at))
+    }
+
+    /// A date that has passed empties the key, unless another was given since it passed, or concurrently.
+    fn empties(&self, place: usize) -> bool {
+        let date = self.last_date(place).filter(|&(last, at)| last == place && at <= self.now(place));
+        let Some((_, at)) = date else { return true };
+        self.fates[place].date_after.is_some_and(|until| until <= self.now(place))
+            || self.may_be_late(place)
+            || self.missed(place).next().is_some()
+            || (0..self.siblings(place).start).any(|it| self.date(it).is_some() && self.now(it) >= at)
     }
 
     /// A request that gives a later date than any before, and has missed none, keeps the value that was there at its time.
