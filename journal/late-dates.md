@@ -64,7 +64,7 @@ the key's life after each of those changes. Nor can such a request be refused, a
 
 ## The simulation
 
-`check/lives.rs` now holds what a reader would find against eight promises, and knows nothing of how dates are kept. Which edits survive is asked of the lattice, and `values` shows that every read agrees.
-An independent reader found that the first six promises missed three things that the old model had checked: that a date takes effect, that the latest concurrent one counts, and that a past one empties the key. Two more cover those.
+`check/lives.rs` now holds what a reader would find against eleven promises, and knows nothing of how dates are kept. Which edits survive is asked of the lattice, and `values` shows that every read agrees.
+An independent reader found that the first six promises missed three things that the old model had checked: that a date takes effect, that the latest concurrent one counts, and that a past one empties the key. Five more cover those, and what a second reader found.
 With the earlier fences and ops put back, it failed 13 of the first 40 seeds: in 12 expired data came back, and in one a write outlasted its own date.
 It also found two bugs in this work before any user could: the one above, and a past date that moved a key's last end back (seed 68).

@@ -39,6 +39,8 @@ pub const IMPORTS: LedgerId = (Stamp::MAX_LEDGERS - 1) as LedgerId;
 pub struct History {
     /// The requests of whose keys a ledger has said that they have expired.
     pub expired: BTreeSet<usize>,
+    /// Those that have been refused for an old token, though none of its references had been traded.
+    pub too_old: BTreeSet<usize>,
     /// The request of each attempt, by its executor and id.
     submitted: BTreeMap<(Address, u64), usize>,
     pub requests: Vec<Request>,
@@ -204,6 +206,7 @@ impl History {
             placements: Vec::new(),
             unseen_pauses: Vec::new(),
             expired: BTreeSet::new(),
+            too_old: BTreeSet::new(),
             submitted: BTreeMap::new(),
             code_of_requests: BTreeMap::new(),
             stretches: BTreeMap::new(),

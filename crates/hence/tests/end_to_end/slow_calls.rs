@@ -211,6 +211,25 @@ fn a_late_first_call_is_not_counted_in_the_next_window() {
 }
 
 #[test]
+fn a_call_that_is_late_in_every_run_is_counted_in_no_other_window() {
+    const WINDOW: u64 = 200;
+    let mut rig = Rig::new();
+    let (work, window) = (rig.work(500), json!(["calls.window", "ada", WINDOW]));
+    for reads in [json!(["work", 0]), json!(["calls.get", "ada"])] {
+        let slow = rig.begin(json!([reads, ["calls.add", "ada", 1000], window, work]));
+        let mut hit = || rig.play(json!([["calls.add", "ada", 1], window, ["calls.get", "ada"]]));
+        let mut counts = Vec::from_iter(std::iter::from_fn(|| (!slow.is_finished()).then(&mut hit)));
+        counts.extend((0..10).map(|_| hit()));
+        let own = slow.join().unwrap().0 / WINDOW;
+        assert_eq!(
+            counts.iter().find(|(now, count)| count.as_u64() >= Some(1000) && now / WINDOW != own),
+            None
+        );
+        rig.await_time((own + 1) * WINDOW);
+    }
+}
+
+#[test]
 fn a_slow_call_counts_in_a_key_that_others_keep_alive() {
     let mut rig = Rig::new();
     let (work, renew) = (rig.work(1200), json!(["calls.lasts", "ada", 800]));

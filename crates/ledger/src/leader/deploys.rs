@@ -45,10 +45,13 @@ fn guards_differ(attempt: &Attempt, code: &CodeOfRun, app: &App) -> bool {
     let has_other_guard = |it: &FunctionOfRun| differs(&it.name, &it.guard);
     // Its callees are not named, so any function of its code may be one.
     let may_have_called_one = || {
-        let mut functions =
-            app.earlier.iter().filter(|it| it.code == code.id).flat_map(|it| &it.manifest.functions);
         code.function.0.as_deref().is_none_or(|it| it.has_callees)
-            && functions.any(|(name, it)| it.mutation && differs(name, &it.guard))
+            && match app.earlier.iter().find(|it| it.code == code.id) {
+                Some(own) => {
+                    own.manifest.functions.iter().any(|(name, it)| it.mutation && differs(name, &it.guard))
+                }
+                None => !app.retired.once_unguarded.is_empty(),
+            }
     };
     let is_computed = attempt.guard.is_some() && (code.computes_guards || app.manifest.computes_guards());
     rules::holds(671)

@@ -3,8 +3,9 @@
 use hence_lattice::{Family, Kind, Op, Write};
 use hence_ledger::Tuning;
 use hence_wire::index::Index;
+use hence_wire::level::Since;
 use hence_wire::map::{App, CodeId, Declaration, Deploy, Function, Manifest, Scale};
-use hence_wire::message::append::{Attempt, CodeOfRun, Commit, Purpose, Verdict};
+use hence_wire::message::append::{Attempt, CodeOfRun, Commit, FunctionOfRun, Purpose, Verdict};
 
 use crate::cluster::seconds;
 use crate::script::Script;
@@ -44,6 +45,23 @@ fn a_ledger_that_missed_a_first_redeploy_refuses_its_code_if_either_computes_a_g
             old == Some(true) || new,
             "{old:?}, {new}: {verdict:?}"
         );
+    }
+}
+
+#[test]
+fn rule_671_code_that_the_map_has_forgotten_may_have_called_what_has_gained_a_guard() {
+    let mut script = Script::new(3, Tuning::default());
+    let deploy = Deploy { code: CodeId(2), code_bytes: 0, manifest: Manifest::default() };
+    let mut app = App::new(deploy, Scale { min: 0, max: 1, idle: seconds(1) });
+    app.retired.once_unguarded.insert("withdraw".into());
+    script.edit(|map| map.apps.extend([("app".into(), app.clone())]));
+    script.wait(seconds(1));
+    for (key, has_callees) in [(1, false), (2, true)] {
+        let function = Since(Some(FunctionOfRun { name: "other".into(), guard: None, has_callees }.into()));
+        let code = Some(CodeOfRun { app: "app".into(), id: CodeId(1), computes_guards: false, function });
+        let commit = Commit { writes: script.attempt(key).writes().to_vec(), code, ..Commit::default() };
+        let attempt = Attempt { purpose: Purpose::Commit(commit), ..script.attempt(key) };
+        assert_eq!(matches!(script.ask(attempt), Verdict::OtherCode), has_callees);
     }
 }
 

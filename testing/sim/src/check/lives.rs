@@ -10,7 +10,7 @@ use super::Verdict;
 use super::model::{Edit, Model, Sight};
 use super::records::Records;
 use super::survivors::{self, Survivors};
-use crate::workload::program::Change;
+use crate::workload::program::{Change, Family};
 
 /// One key's.
 struct Timeline<'m> {
@@ -42,6 +42,9 @@ const PROMISES: &[(&str, Promise)] = &[
     ("has seen every other date, and yet a later one counts", |it, place| it.replaces(place)),
     ("has been ignored, or has lost to an earlier date that did not see it", |it, place| it.counts(place)),
     ("had passed, and yet has not emptied the key", |it, place| it.empties(place)),
+    ("has outlasted a clear", |it, place| it.yields_to_clears(place)),
+    ("has a date to come and owes the key nothing, and yet is dropped", |it, place| it.begins(place)),
+    ("is from before a date, and yet has joined the next life", |it, place| it.ends_with_its_life(place)),
     ("is a renewal from before the key's date, and yet the value has expired", |it, place| it.renews(place)),
     ("has carried what its request read into the key's next life", |it, place| it.carries_nothing(place)),
 ];
@@ -181,7 +184,12 @@ impl<'m> Timeline<'m> {
     /// A date replaces those that its request saw, unless it had passed before that request began.
     fn replaces(&self, place: usize) -> bool {
         self.last_date(place).filter(|&(last, at)| last == place && at >= self.now(place)).is_none_or(
-            |(_, at)| self.fates[place].date_after <= Some(at) || self.missed(place).next().is_some(),
+            |(_, at)| {
+                let latest = self.missed(place).filter_map(|it| self.date(it)).fold(at, Time::max);
+                let has_raced =
+                    || self.missed(place).next().is_some() && (self.is_crowded || self.may_be_late(place));
+                self.fates[place].date_after <= Some(latest) || has_raced()
+            },
         )
     }
 
@@ -211,6 +219,40 @@ impl<'m> Timeline<'m> {
             || (0..self.siblings(place).start).any(|it| self.date(it).is_some() && self.now(it) >= at)
     }
 
+    fn yields_to_clears(&self, place: usize) -> bool {
+        let clear = (place..self.edits.len()).find(|&it| self.is_clear(it));
+        clear.is_none_or(|clear| self.fates[place].shown_until <= Some(self.saved(clear)))
+    }
+
+    /// A write with a date beyond its stamp is shown, unless its request has read the key. Merges read feeds unnoted.
+    fn begins(&self, place: usize) -> bool {
+        let Edit { family, id, .. } = *self.edits[place];
+        self.fates[place].shown_until.is_some()
+            || !self.edits[place].is_write()
+            || self.last_date(place).is_none_or(|(_, at)| at <= self.saved(place))
+            || self.siblings(place).any(|it| it > place && self.is_clear(it))
+            || self.model.saved[self.record(place)].read.contains(&(family, id.into()))
+            || family == Family::Feed
+    }
+
+    /// A write with no date, from before a life's end, is not shown after that. Only a clear forgets the end.
+    fn ends_with_its_life(&self, place: usize) -> bool {
+        let is_bare = self.siblings(place).all(|it| self.edits[it].is_write());
+        let life = (0..self.siblings(place).start).rev().take_while(|&it| !self.is_clear(it));
+        let mut ends = life.filter_map(|it| self.fates[it].expired);
+        !is_bare
+            || self.fates[place].shown_until.is_none()
+            || !ends.any(|(end, date)| self.is_late_for(place, end, date))
+    }
+
+    /// Whether its request began before a date that readers have found to pass, at `end`, before it was saved.
+    fn is_late_for(&self, place: usize, end: Time, date: Time) -> bool {
+        // Another late request may have moved the end to before this one began.
+        let ends_it_sooner =
+            |it| self.now(it) < date && self.date(it).is_some_and(|at| at <= self.now(place));
+        self.now(place) < date && end < self.saved(place) && !self.missed(place).any(ends_it_sooner)
+    }
+
     /// A request that gives a later date than any before, and has missed none, keeps the value that was there at its time.
     fn renews(&self, place: usize) -> bool {
         let is_replaced = |it: usize| self.is_clear(it) || *self.edits[it].change == Change::Put;
@@ -238,12 +280,7 @@ impl<'m> Timeline<'m> {
         let is_unseen = self.missed(place).any(|it| self.date(it) == Some(date));
         let has_raced_a_clear = || self.missed(place).chain(self.siblings(place)).any(|it| self.is_clear(it));
         let runs = self.model.history.runs.keys().filter(|run| run.request == self.edits[place].run.request);
-        // Another late request may have moved the end to before this one began.
-        let ends_it_sooner =
-            |it| self.now(it) < date && self.date(it).is_some_and(|at| at <= self.now(place));
-        !(self.now(place) < date && end < self.saved(place))
-            || self.missed(place).any(ends_it_sooner)
-            || ((is_unseen || runs.count() > 2) && has_raced_a_clear())
+        !self.is_late_for(place, end, date) || ((is_unseen || runs.count() > 2) && has_raced_a_clear())
     }
 
     fn report(&self, place: usize, complaint: &str) -> String {

@@ -15,6 +15,7 @@ mod imports;
 mod jobs;
 mod lives;
 mod model;
+mod old_tokens;
 mod records;
 mod sends;
 mod sessions;
@@ -45,6 +46,7 @@ const CHECKERS: &[(&str, Checker)] = &[
     ("jobs", jobs::check),
     ("sends", sends::check),
     ("values", values::check),
+    ("old tokens", old_tokens::check),
     ("lives", lives::check),
     ("watches", watches::check),
     ("convergence", convergence::check),

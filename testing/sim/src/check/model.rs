@@ -119,6 +119,10 @@ impl<'a> Model<'a> {
         self.edits.values().map(move |edits| edits.iter().filter(is_kept).collect())
     }
 
+    pub fn edits_of<'m>(&'m self, family: Family, id: &'m str) -> &'m [Edit<'m>] {
+        self.edits.get(&(family, id)).map_or(&[], Vec::as_slice)
+    }
+
     /// A record as its leader stamped it. An import has none.
     pub fn stamped(&self, record: usize) -> Option<&Record> {
         let Saved { stamp, run, .. } = self.saved[record];

@@ -179,8 +179,6 @@ impl Workload {
         };
         let is_traded = |&answer: &usize| history.answers[answer].token != history.answers[answer].seen;
         let has_references = |&answer: &usize| !history.answers[answer].seen.references().is_empty();
-        // An old one's references may be to inserts that stores have merged.
-        let may_be_undecided = |tokens: &[usize]| tokens.iter().any(|it| is_traded(it) || has_references(it));
         let is_too_old = response == Err(Problem::TokenTooOld);
         match response.map_err(|problem| problem.status()) {
             Ok((outcome, token)) => return self.answered(send, outcome, token, now, history),
@@ -191,7 +189,13 @@ impl Workload {
             Err(410) if key.as_ref().is_some_and(|key| self.restored_keys.contains(key)) => {}
             Err(409) if *reuses_key => {}
             // Such a token may not be able to tell what a write with `onlySeen` is to overrule.
-            Err(400) if is_too_old && may_be_undecided(&history.sends[send].tokens) && !had_receipt() => {}
+            Err(400) if is_too_old && history.sends[send].tokens.iter().any(is_traded) && !had_receipt() => {}
+            // Nor may one whose references are to inserts that stores have merged.
+            Err(400)
+                if is_too_old && history.sends[send].tokens.iter().any(has_references) && !had_receipt() =>
+            {
+                history.too_old.insert(request);
+            }
             Err(410) if is_dated && self.habits.keys_expire => {}
             Err(400 | 410)
                 if is_dated
