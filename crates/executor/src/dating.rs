@@ -73,9 +73,8 @@ pub fn dated_keys(writes: &[Write]) -> BTreeMap<(Family, &str), Dated> {
 
 /// The keys that these writes change, of those that may have had dates when they were read. A memo lends its keys each other's.
 pub fn rewritten_keys<'a>(writes: &'a [Write], read: &DatesRead) -> BTreeSet<(Family, &'a str)> {
-    let writes = if read.next_end().is_some() { writes } else { &[] };
-    let is_dated =
-        |&(family, id): &(Family, &str)| read.of([Tag::of(family, id)].into_iter()).end < ALWAYS.end;
+    let writes = if read.is_empty() { &[] } else { writes };
+    let is_dated = |&(family, id): &(Family, &str)| read.of([Tag::of(family, id)].into_iter()) != ALWAYS;
     writes.iter().filter(|write| write.op.date().is_none()).flat_map(names).filter(is_dated).collect()
 }
 
@@ -120,8 +119,7 @@ impl Work {
 
 /// Gives the writes of a run at `now` the form in which they are saved. Any that this adds come before those of its upkeep.
 pub fn prepare(writes: &mut Vec<Write>, run: &Run, now: Time, snapshot: Time) {
-    if level::reached() >= Some(Level(2)) && (run.lives.is_some() || run.reads.dates.last_end() > Time::ZERO)
-    {
+    if level::reached() >= Some(Level(2)) && run.lives.is_some() {
         say_which_life(writes, run, now);
         keep_ends_through_clears(writes, run, now, snapshot);
     }
@@ -152,8 +150,7 @@ fn say_which_life(writes: &mut [Write], run: &Run, now: Time) {
 fn keep_ends_through_clears(writes: &mut Vec<Write>, run: &Run, now: Time, snapshot: Time) {
     let end_of = |family, id: &Text| {
         let life = run.lives.as_ref().and_then(|lives| lives.of((family, id))).unwrap_or_default();
-        let found = life.until().filter(|&until| until <= now).unwrap_or(life.ended());
-        let ended = found.max(run.reads.dates.of([Tag::of(family, id)].into_iter()).start);
+        let ended = life.until().filter(|&until| until <= now).unwrap_or(life.ended());
         (ended <= now && ended + MAX_LATENESS > snapshot && ended > Time::ZERO).then_some(ended)
     };
     let own = if run.terms.upkeep.is_empty() { writes.len() } else { run.terms.upkeep.start };

@@ -39,6 +39,11 @@ impl DatesRead {
         other.0.into_iter().for_each(|(tag, times)| self.note(tag, times));
     }
 
+    /// Whether none of the keys had a date.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The times for which the reads of these keys all hold.
     pub fn of(&self, tags: impl Iterator<Item = Tag>) -> Range<Time> {
         if self.0.is_empty() { ALWAYS } else { tags.filter_map(|tag| self.0.get(&tag)).fold(ALWAYS, overlap) }

@@ -268,6 +268,20 @@ fn a_slow_call_is_saved_beside_quick_ones_that_date_what_it_reads() {
 }
 
 #[test]
+fn a_clear_takes_no_end_from_another_key_of_a_memo() {
+    let mut rig = Rig::new();
+    let work = rig.work(1500);
+    let at = rig.play(json!([["calls.add", "a", 1], ["calls.lasts", "a", 300]])).0 + 300;
+    let slow = rig.begin(json!([work, ["notes.put", "a", "slow"], ["scores.append", "a", "slow"]]));
+    rig.await_time(at + 50);
+    rig.play(json!([["recall", "a"]]));
+    rig.play(json!([["recall", "a"], ["notes.clear", "a"], ["scores.append", "a", "clear"]]));
+    slow.join().unwrap();
+    let is_last = rig.read(json!(["scores.newest", "a", 1])).1 == json!(["slow"]);
+    assert_eq!(rig.play(json!([["notes.get", "a"]])).1 == "slow", is_last);
+}
+
+#[test]
 fn a_date_replaces_any_number_that_it_has_seen_in_the_same_millisecond_too() {
     let mut rig = Rig::new();
     for round in 0..30 {
