@@ -11,4 +11,4 @@ An independent review predicted this, and then repeated it. A slow call read a c
 **The cost.** A new op, so the fix begins when the upgrade is finalised. The slow call's write expires with the old cart, though the call gets 200.
 
 **A bug in the fix.** Reads of keys with no date were not noted, so a run that had read anything was taken to have read such a key. An independent test lost a blind write that way, in all seven kinds.
-A mutation now notes each key that it reads, as a live query does (`slow_calls::a_slow_write_with_a_later_date…`). Beyond 10,000 keys it counts as having read all.
+A mutation now notes each key that it reads, as a live query does (`slow_calls::a_slow_write_with_a_later_date…`). That first stopped at a live query's 10,000 keys, and a second test lost the same write beyond those.

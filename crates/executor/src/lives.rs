@@ -19,8 +19,8 @@ use crate::work::Work;
 #[derive(Default)]
 pub struct Lives {
     found: SecretTable<Key, Found>,
-    /// The keys that its function has read, in order. `None` if there were too many to note.
-    read: Option<Vec<Tag>>,
+    /// The keys that its function has read, in order.
+    read: Vec<Tag>,
     /// Whether a key had more versions than one read can hold. Such a key must still take a date.
     has_oversized: bool,
 }
@@ -79,7 +79,7 @@ impl Lives {
     /// Whether the run may have taken something from a key's value.
     pub fn has_read(&self, name: (Family, &str), now: Time) -> bool {
         let is_empty = |found: &Found| found.is_empty || found.life.is_over(now);
-        self.read.as_ref().is_none_or(|tags| tags.binary_search(&Tag::of(name.0, name.1)).is_ok())
+        self.read.binary_search(&Tag::of(name.0, name.1)).is_ok()
             && !self.found.get(&key_of(name)).is_some_and(is_empty)
     }
 }
@@ -98,7 +98,7 @@ impl Work {
             return Lookup::Done(outcome, writes);
         }
         let (run, view) = (&mut job.run, &job.scope.view);
-        let read = || run.reads.clone().into_tags();
+        let read = || run.reads.clone().into_tags().expect("a mutation notes every key");
         let lives = run.lives.get_or_insert_with(|| Box::new(Lives { read: read(), ..Lives::default() }));
         let seen = run.referenced.own_origin(view).view;
         let mut wants = Wants::default();

@@ -59,12 +59,15 @@ pub fn gateway_secret(map: &Map) -> u128 {
     u128::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes"))
 }
 
-/// The keys that a run has read. It stops growing soon after it has too many.
+/// The keys that a run has read. A live query's stops growing soon after it has too many.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadSet {
     /// Only a live query or a mutation notes these.
     tags: Vec<Tag>,
     pub dates: DatesRead,
+    /// Whether it keeps any number of keys, as a mutation's must.
+    #[serde(skip)]
+    pub is_unlimited: bool,
     /// Whether it has asked for a page of an index that is not built.
     pub has_unbuilt_index: crate::level::Since<2, bool>,
 }
@@ -75,8 +78,10 @@ impl ReadSet {
 
     /// Adds a key, which it may have already.
     pub fn add(&mut self, tag: Tag) {
-        if self.tags.len() >= 2 * ReadSet::MAX_KEYS {
+        let most = if self.is_unlimited { self.tags.capacity() } else { 0 };
+        if self.tags.len() >= most.max(2 * ReadSet::MAX_KEYS) {
             self.compact();
+            self.tags.reserve(self.tags.len());
         }
         self.tags.push(tag);
     }
@@ -91,19 +96,30 @@ impl ReadSet {
     fn compact(&mut self) {
         self.tags.sort_unstable();
         self.tags.dedup();
-        self.tags.truncate(ReadSet::MAX_KEYS + 1);
+        if !self.is_unlimited {
+            self.tags.truncate(ReadSet::MAX_KEYS + 1);
+        }
     }
 
-    /// Each tag once. `None` if there are too many.
+    /// Each tag once, in order. `None` if there are too many.
     pub fn into_tags(mut self) -> Option<Vec<Tag>> {
         self.compact();
-        Some(self.tags).filter(|tags| tags.len() <= ReadSet::MAX_KEYS)
+        Some(self.tags).filter(|tags| self.is_unlimited || tags.len() <= ReadSet::MAX_KEYS)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mutation_notes_every_key() {
+        let (mut reads, count) =
+            (ReadSet { is_unlimited: true, ..ReadSet::default() }, 5 * ReadSet::MAX_KEYS);
+        (0..3 * count)
+            .for_each(|key| reads.add(Tag::of(hence_lattice::Family(1), &(key % count).to_string())));
+        assert_eq!(reads.into_tags().map(|tags| tags.len()), Some(count));
+    }
 
     #[test]
     fn only_different_keys_count_towards_the_limit() {
