@@ -54,11 +54,6 @@ A build renews its mark in the map every 8 s. A controller's node builds what ha
 
 `--focus indexes` has an app of its own, as the usual model knows neither entries nor hidden jobs. It passed 140 seeds. With each date given its own job again, 4 of 8 seeds failed. With a retirable map's puts spared their sweeps again, 1 of 8 did.
 
-## Tests that changed
-
-A request that writes a key after giving it a past date [is now refused](late-dates.md). The random clients of `end_to_end/indexes.rs` and of `hence-check` can do that. They take that one 422, and only for such a pair of steps.
-Leaving those steps out was tried first, but a second reader found that it dropped legal pairs too.
-
 ## What is left
 
 - A build that is taken over begins again from its first id, and holds the ids in memory.

@@ -33,13 +33,6 @@ pub fn write(client: &mut Client, steps: Value) {
     client.call("write", json!({ "steps": steps })).ok();
 }
 
-/// Whether the second step writes or dates a key that the first has dated. That is refused if the date has passed.
-fn follows_date([first, second]: &[Value; 2]) -> bool {
-    let is_date = |step: &Value| step[1] == "clear" && step.get(3).is_some();
-    let is_plain_clear = second[1] == "clear" && !is_date(second);
-    is_date(first) && !is_plain_clear && [0, 2].iter().all(|at| first[at] == second[at])
-}
-
 fn random_step(random: &mut Rng, now: u64) -> Value {
     let mut below = |end: u32| random.u32(..end);
     let (id, at) = (format!("r{:02}", below(12)), i64::from(below(7)) - 3);
@@ -82,12 +75,6 @@ fn under_load(client: &Client, may_be_unbuilt: bool, work: impl Fn(&dyn Fn()) + 
             let function = ["write", "writeAndCompare", "check"][number % 3];
             let steps = [random_step(random, now), random_step(random, now)];
             let answer = client.call(function, json!({ "steps": steps }));
-            if answer.status == 422
-                && follows_date(&steps)
-                && answer.thrown().contains("a date that has passed")
-            {
-                continue;
-            }
             if function != "write"
                 && !(may_be_unbuilt && answer.status == 422 && answer.thrown().contains(NOT_BUILT))
             {

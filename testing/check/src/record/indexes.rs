@@ -31,23 +31,15 @@ pub fn open(errands: &Rc<Errands>, tasks: &mut JoinSet<()>, rng: &mut Rng) {
 /// Returns the session's new token.
 async fn take_turn(errands: &Errands, token: &str, rng: &mut Rng) -> Option<String> {
     let function = ["indexedWriteAndCompare", "indexedCheck"][rng.usize(..2)];
-    let steps = [step(rng), step(rng)];
-    let (arguments, sent) = (&json!({ "steps": steps }).to_string(), errands.recording().now());
+    let (arguments, sent) =
+        (&json!({ "steps": [step(rng), step(rng)] }).to_string(), errands.recording().now());
     let request = Request { function, arguments, token, ..Request::default() };
     let Response { status, token, body } = timeout(PATIENCE, errands.ask_neighbour(request)).await.ok()??;
-    let is_too_late = status == 422 && follows_date(&steps) && body.contains("a date that has passed");
-    if [200, 422].contains(&status) && !is_too_late {
+    if [200, 422].contains(&status) {
         let ended = errands.recording().now();
         errands.recording().add(&Event::Errand(Errand::Indexes { sent, ended, body }));
     }
     (status == 200).then_some(token)
-}
-
-/// Whether the second step writes or dates a key that the first has dated. That is refused if the date has passed.
-fn follows_date([first, second]: &[Value; 2]) -> bool {
-    let is_date = |step: &Value| step[1] == "clear" && step.get(3).is_some();
-    let is_plain_clear = second[1] == "clear" && !is_date(second);
-    is_date(first) && !is_plain_clear && [0, 2].iter().all(|at| first[at] == second[at])
 }
 
 fn step(rng: &mut Rng) -> Value {
