@@ -67,5 +67,6 @@ To guard all that a package has kept by the time that it returns would refuse or
 Nothing in a call tells an object that will be handed out again from one that was only left behind.
 
 An object that the app gave a listed package, and does not hold, may be changed by that package's trusted code. If such code counted in it, the ids would repeat.
-The first version of this judge refused that, and [broke ordinary uses](bugs/given-objects-were-refused.md). msgpackr and cbor-x are the packages that are known to count so, and their lines bar it.
+The first version of this judge refused that, and [broke ordinary uses](bugs/given-objects-were-refused.md). msgpackr and cbor-x count so, and their lines bar it.
+A later independent test got repeated ids from a given function that was bound to an array, which is now refused, and from `{{ free.pop() }}` on a global of nunjucks' default environment, which is not.
 `known_issue_an_app_can_count_in_an_object_that_it_gave_a_reviewed_package` keeps the case.

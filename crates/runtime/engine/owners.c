@@ -191,6 +191,9 @@ static bool package_takes(void *parent, void *child) {
 static bool is_given(void *parent, void *child) {
     struct Origin holder = ORIGIN(parent), *held = &ORIGIN(child);
     uint8_t package = holder.given_to ?: holder.package;
+    /* What a function is bound to is like its variables. */
+    if (holder.given_to && ((JSObject *)parent)->class_id == JS_CLASS_BOUND_FUNCTION)
+        return false;
     bool is_foreign = held->owner == APP || (held->package && held->package != package) || (holder.given_to && held->owner != PACKAGE);
     if (!is_foreign || IS_SEALED(child) || held->is_held_by_app || held->given_to || JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF)
         return false;

@@ -202,14 +202,14 @@ fn what_a_package_made_for_others_is_not_its_own_wherever_it_is_kept() {
             "node_modules/moment/a.js",
             "export let last; const cache = {}; class Counter { n = 0; next() { return ++this.n } }
              export const all = {}, make = () => last = new Counter(), use = () => (cache.it ??= { uses: 0 }).uses++,
-               bump = (it) => it.n = (it.n ?? 0) + 1, keep = (it) => { all.kept = it }",
+               bump = (it) => it.n = (it.n ?? 0) + 1, keep = (it) => { all.kept = it }, call = () => all.kept()",
         ),
         (
             "node_modules/ids/a.js",
             "import { make } from 'node_modules/moment/a.js'; export const theirs = make(), state = {}; make()",
         ),
     ];
-    let imports = "import { all, make, use, bump, keep } from 'node_modules/moment/a.js';
+    let imports = "import { all, make, use, bump, keep, call } from 'node_modules/moment/a.js';
         import { theirs, state } from 'node_modules/ids/a.js';";
     for (set_up, body) in [
         ("const it = make()", "it.next()"),
@@ -217,6 +217,7 @@ fn what_a_package_made_for_others_is_not_its_own_wherever_it_is_kept() {
         ("globalThis.it ??= make(); make()", "it.next()"),
         ("Math.it = [make()]; make()", "Math.it[0].next()"),
         ("const it = {}; keep(it)", "bump(all.kept)"),
+        ("keep([].pop.bind([1, 2]))", "call()"),
         ("", "theirs.next()"),
         ("", "bump(state)"),
         ("", "bump(globalThis)"),
