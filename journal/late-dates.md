@@ -46,6 +46,7 @@ The one return was a session that read its own past date while a concurrent late
 - A record's earlier dates for a key were first saved as renewals. One of them could take the key over, and the last date then revived it (seed 33). All now repeat the last.
 - A lead was first given after three runs, and was taken back unless a key's last end was the very date that the run had seen. An independent test starved a slow call of a rate limit, whose key had had several windows since.
 - Only a third run was at first given the second look, so a call of 16 s with a rate limit of 5 s ran out of time.
+- The looser test of a lead then looked at a snapshot below the run's time, and missed renewals in between. An independent test paused the serving nodes, and a live key was read as empty. A date now counts only once that snapshot has reached it.
 - The fence first took a key's date from the run's reads. A memo lends each of its keys the dates of all, so the same test starved a write to a key that never had one. Another test had a clear take such a date for its key's last end, which dropped a slow add. Both are now looked up.
 
 ## What cannot be had

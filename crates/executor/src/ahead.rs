@@ -55,7 +55,8 @@ impl Work {
         let now = job.scope.now;
         // It may have had whole lives since.
         let has_expired = |(life, end): (Life, Time)| {
-            life.ended() <= now && (life.ended() >= end || life.until().is_none_or(|until| until <= now))
+            life.ended() <= now
+                && (life.ended() >= end || life.until().is_none_or(|until| until <= now.min(snapshot)))
         };
         Some(self.later_lives(id, &keys, snapshot)?.into_iter().zip(ends).all(has_expired))
     }
