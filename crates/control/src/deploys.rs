@@ -36,10 +36,13 @@ const MAX_EARLIER_BYTES: u64 = 16 << 20;
 
 /// Makes `new` the app's current deploy. `version` is that of the map which is being edited.
 pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<(), String> {
-    // A name that comes back may mean another function, so earlier names no longer lead to it.
-    let comes_back =
-        |name: &Text| new.manifest.functions.contains_key(name) && !app.manifest.functions.contains_key(name);
-    app.retired.aliases.values_mut().for_each(|names| names.retain(|name| !comes_back(name)));
+    // If a function keeps its present name, a former one that comes back means another function.
+    let has = |manifest: &Manifest, name: &Text| manifest.functions.contains_key(name);
+    for names in app.retired.aliases.values_mut() {
+        if names.iter().any(|name| has(&app.manifest, name) && has(&new.manifest, name)) {
+            names.retain(|name| has(&app.manifest, name) || !has(&new.manifest, name));
+        }
+    }
     note_aliases(app, &new.manifest);
     if app.code != new.code {
         let replaced = switch(app, new, allow_loss, version)?;
@@ -307,6 +310,15 @@ mod tests {
         both.manifest.functions.extend(code(4, &["b"]).manifest.functions);
         deploy(&mut app, both, &[], 4).unwrap();
         assert_eq!(app.present_name(&"a".into()), "c");
+    }
+
+    #[test]
+    fn an_old_job_finds_its_renamed_function_after_a_deploy_that_lacked_it() {
+        let mut app = App::new(code(0, &["a"]), Scale { min: 0, max: 1, idle: Default::default() });
+        for (id, names) in (1..).zip([&["a", "b"][..], &["b"], &["other"], &["b"]]) {
+            deploy(&mut app, code(id, names), &[], id as u64).unwrap();
+        }
+        assert_eq!(app.present_name(&"a".into()), "b");
     }
 
     #[test]
