@@ -259,7 +259,7 @@ Begin with the first two.
 | [tags-are-not-names](tags-are-not-names.md) | A wrong answer that no test could have drawn |
 | [limits-that-are-no-bugs](limits-that-are-no-bugs.md) | Reported losses and leaks that were left as they are, and why |
 | [runs/three-tests-of-424dc34a](runs/three-tests-of-424dc34a.md) | A record under faults, streams and indexes, and operators' commands: sixteen finds |
-| [runs/the-fixes-after-424dc34a-attacked](runs/the-fixes-after-424dc34a-attacked.md) | Six tests of the fixes, and thirty finds, most of them new faults |
+| [runs/the-fixes-after-424dc34a-attacked](runs/the-fixes-after-424dc34a-attacked.md) | Seven tests of the fixes, and 37 finds, most of them new faults |
 
 Each bug that was found after b050f8b has a file in [`bugs/`](bugs): how it showed, its cause, the fix, its test and what that cost.
 It says who found it, except for about forty of the earlier ones, where only the run or the search that showed it was recorded.

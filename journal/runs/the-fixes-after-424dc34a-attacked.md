@@ -12,11 +12,28 @@ The files in [`bugs/`](../bugs) say what was done about each.
 | Indexes and streams | 6. An unbuilt index held up other jobs and watches. The parts of an export shared a file's name | 32,633 writes and 1,079 pages under 56 faults, twice across an upgrade and back |
 | Clocks, leases and old disks | 4. Letting the date catch up with the ledgers let failovers push it ahead. A send could still leave after a pause | 103 rounds of kills, freezes and stops, in which no sound cluster waited for an operator |
 
-Their reading of the changed tests found three that were looser: the simulation's new checker of dates, the indexes' random steps, and the check of an index that an executor finds changed.
+Their reading of the changed tests, and a later review, found four that were looser: the simulation's new checker of dates, its excuse for `token_too_old`, the indexes' random steps, and the check of an index that an executor finds changed. All four were made strict again.
+
+## The repairs, tested in turn
+
+A seventh tester then had half an hour on a release build of e49fa541, which has the repairs of those thirty. It made seven finds, so the repairs were no safer than the fixes had been.
+
+| Find | What was done |
+|---|---|
+| **A slow call that had read over 10,000 other keys lost its write** | Fixed in 9221d747 |
+| **A memo lent an expiry to an undated key that was then cleared, and a later add was dropped** | Fixed in a17cafd9 |
+| Under a pause, a run with a lead found a live key empty | Fixed in 1af6ea4f |
+| After a rollback, a slow call's callee crossed its guard | Fixed in be3a8c77 |
+| One deploy that lacked a renamed function stranded its old jobs | Fixed in 17ee6f4c |
+| Four more contrived counters in listed packages repeated ids | Two are refused since 47f60480. Those on nunjucks' default environment are open |
+| Nine unusual places for a constant hid its change from an index | Open |
+
+What held: 28,667 calls that raced dates under 15 faults, 27 ways of reading across a key's date, 96 racing commands, and eight slow readers across a SIGTERM.
 
 ## What was not tried
 
-- The repairs of these thirty finds had no further tester. Nor had the fixes of visitors' memory, of an orderly stop, of guards' hashes in backups, of errors' lines, or of a remove with an old token.
+- The repairs of those seven finds had no further tester. Nor had the fixes of visitors' memory, of guards' hashes in backups, of `hence each` or of `hence upgrade --check`.
+- Nobody outside tried a controller's edits after an unseen pause, or an index's definition across finalising.
 - Dates were not raced with live queries, streams, imports or restores.
 - No real power cut, reboot without NTP or slow link was used. HEAD, the hooks and cut-off executors' caches were only read.
 
