@@ -63,10 +63,15 @@ impl Restore {
         let prepared = self.prepare(dir);
         let (cluster, plan, rows) = prepared.with_context(|| format!("cannot restore {}", self.to))?;
         if cluster.description.local.is_some() {
-            return self.up.run_with(dir, |cluster, started| fill(cluster, plan, rows, || started.check()));
+            return self.up.run_with(
+                dir,
+                |cluster, started| fill(cluster, plan, rows, || started.check()),
+                build_indexes,
+            );
         }
         await_machines(&cluster)?;
         fill(&cluster, plan, rows, || Ok(()))?;
+        build_indexes(&cluster);
         print("Restored");
         Ok(())
     }
@@ -221,6 +226,13 @@ fn begun_in(cluster: &Cluster, backup: &Backup, chosen: Option<Time>) -> Result<
     );
     cluster.save()?;
     Ok(Some(begun.cut))
+}
+
+/// The command that was building or had closed them is gone with the old cluster. The restore has ended even if this fails.
+fn build_indexes(cluster: &Cluster) {
+    if let Err(error) = super::indexes::build_all(cluster) {
+        eprintln!("hence: the controllers will build any unbuilt index: {error:#}");
+    }
 }
 
 /// Gives the running nodes all that the backup has, for as long as `check` passes.

@@ -190,6 +190,23 @@ fn a_cluster_that_is_restored_from_under_load_has_its_indexes() {
 }
 
 #[test]
+fn a_restore_builds_an_index_that_was_unbuilt_at_its_date() {
+    let (old, mut client) = serving(&unindexed());
+    write(&mut client, json!([["posts", "put", "good", { "tags": ["x"], "at": 1 }]]));
+    succeeds(
+        old.command("import app").arg(lines(&old, [json!({ "family": "posts", "id": "bad", "value": {} })])),
+    );
+    old.back_up();
+    fails(old.command("deploy").arg(old.write_app("app", APP)));
+    write(&mut client, json!([["posts", "delete", "bad"]]));
+    old.wait_until_backed_up();
+    crate::restores::destroy(&old);
+    let (new, mut client) = old.restore(&client, "--storage 3");
+    assert!(!new.run("indexes app").contains("not built"));
+    assert_eq!(client.call("tagged", json!({ "tag": "x" })).ok(), json!(["good"]));
+}
+
+#[test]
 fn live_queries_follow_an_index_and_an_expired_record_leaves_it() {
     let (cluster, mut client) = serving(APP);
     let waiting = Waiting::begin(&client, "tagged", json!({ "tag": "a" }));

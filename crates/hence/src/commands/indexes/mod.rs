@@ -245,15 +245,19 @@ pub fn rebuild_after(cluster: &Cluster, work: impl FnOnce(Option<Time>) -> Resul
             map.apps.iter().filter(|(_, it)| !it.manifest.indexes.is_empty()).map(|it| it.0.clone()),
         );
         let close = |app: &Text| Closing::of(cluster, &map, app, |_, _| true)?.close(std::iter::empty());
-        let closed =
-            apps.chunks(CLOSINGS_AT_ONCE).flat_map(|apps| in_parallel(apps, close)).collect::<Result<()>>();
-        closed.map(|()| apps)
+        apps.chunks(CLOSINGS_AT_ONCE).flat_map(|apps| in_parallel(apps, close)).collect::<Result<()>>()
     };
     close_all()?;
     work(Some(status.frontier + resume::CLOSED_FOR))?;
     // Another command may have built one meanwhile.
-    for app in close_all()? {
-        match build(cluster, &app) {
+    close_all()?;
+    build_all(cluster)
+}
+
+/// Builds every app's unbuilt indexes. A build that fails is only reported, as the controllers try it again.
+pub fn build_all(cluster: &Cluster) -> Result<()> {
+    for (app, _) in cluster.controllers_map()?.apps.iter().filter(|(_, it)| !it.manifest.indexes.is_empty()) {
+        match build(cluster, app) {
             Ok(report) => report.iter().for_each(|line| eprintln!("{line}")),
             Err(error) => eprintln!("hence: {error:#}"),
         }
