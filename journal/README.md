@@ -260,6 +260,7 @@ Begin with the first two.
 | [limits-that-are-no-bugs](limits-that-are-no-bugs.md) | Reported losses and leaks that were left as they are, and why |
 | [runs/three-tests-of-424dc34a](runs/three-tests-of-424dc34a.md) | A record under faults, streams and indexes, and operators' commands: sixteen finds |
 | [runs/the-fixes-after-424dc34a-attacked](runs/the-fixes-after-424dc34a-attacked.md) | Seven tests of the fixes, and 37 finds, most of them new faults |
+| [runs/the-fixes-after-424dc34a-timed](runs/the-fixes-after-424dc34a-timed.md) | Three pairs of runs at 20,000 a second: about 2% more CPU |
 
 Each bug that was found after b050f8b has a file in [`bugs/`](bugs): how it showed, its cause, the fix, its test and what that cost.
 It says who found it, except for about forty of the earlier ones, where only the run or the search that showed it was recorded.
