@@ -36,12 +36,10 @@ const MAX_EARLIER_BYTES: u64 = 16 << 20;
 
 /// Makes `new` the app's current deploy. `version` is that of the map which is being edited.
 pub fn deploy(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Result<(), String> {
-    // If a function keeps its present name, a former one that comes back means another function.
-    let has = |manifest: &Manifest, name: &Text| manifest.functions.contains_key(name);
-    for names in app.retired.aliases.values_mut() {
-        if names.iter().any(|name| has(&app.manifest, name) && has(&new.manifest, name)) {
-            names.retain(|name| has(&app.manifest, name) || !has(&new.manifest, name));
-        }
+    // Former names lead only to those that a function had last, as any other may come back for another function.
+    let is_present = |name: &Text| app.manifest.functions.contains_key(name);
+    for names in app.retired.aliases.values_mut().filter(|names| names.iter().any(is_present)) {
+        names.retain(is_present);
     }
     note_aliases(app, &new.manifest);
     if app.code != new.code {
@@ -302,14 +300,20 @@ mod tests {
 
     #[test]
     fn an_old_job_does_not_run_a_new_function_that_has_taken_its_middle_name() {
-        let mut app = App::new(code(0, &["a"]), Scale { min: 0, max: 1, idle: Default::default() });
-        for (id, names) in (1..).zip([&["a", "b"][..], &["b", "c"], &["c"]]) {
-            deploy(&mut app, code(id, names), &[], id as u64).unwrap();
+        for between in [None, Some("other"), Some("b")] {
+            let mut app = App::new(code(0, &["a"]), Scale { min: 0, max: 1, idle: Default::default() });
+            for (id, names) in (1..).zip([&["a", "b"][..], &["b", "c"], &["c"]]) {
+                deploy(&mut app, code(id, names), &[], id as u64).unwrap();
+            }
+            if let Some(name) = between {
+                deploy(&mut app, code(4, &[name]), &[], 4).unwrap();
+                assert_eq!(app.present_name(&"a".into()), "a", "with only {name}");
+            }
+            let mut both = code(5, &["c"]);
+            both.manifest.functions.extend(code(5, &["b"]).manifest.functions);
+            deploy(&mut app, both, &[], 5).unwrap();
+            assert_eq!(app.present_name(&"a".into()), "c", "after {between:?}");
         }
-        let mut both = code(4, &["c"]);
-        both.manifest.functions.extend(code(4, &["b"]).manifest.functions);
-        deploy(&mut app, both, &[], 4).unwrap();
-        assert_eq!(app.present_name(&"a".into()), "c");
     }
 
     #[test]
