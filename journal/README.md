@@ -261,6 +261,7 @@ Begin with the first two.
 | [runs/three-tests-of-424dc34a](runs/three-tests-of-424dc34a.md) | A record under faults, streams and indexes, and operators' commands: sixteen finds |
 | [runs/the-fixes-after-424dc34a-attacked](runs/the-fixes-after-424dc34a-attacked.md) | Seven tests of the fixes, and 37 finds, most of them new faults |
 | [runs/the-fixes-after-424dc34a-timed](runs/the-fixes-after-424dc34a-timed.md) | Three pairs of runs at 20,000 a second: about 2% more CPU |
+| [runs/cases-that-fixes-keep-from-starting](runs/cases-that-fixes-keep-from-starting.md) | Three independent cases that can no longer set up their bugs, and two patches |
 
 Each bug that was found after b050f8b has a file in [`bugs/`](bugs): how it showed, its cause, the fix, its test and what that cost.
 It says who found it, except for about forty of the earlier ones, where only the run or the search that showed it was recorded.
