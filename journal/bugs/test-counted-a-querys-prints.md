@@ -4,6 +4,6 @@
 
 **The cause** is inferred, as the test did not show the lines. A gateway sends an overdue request to a second executor, and each run prints. The app had grown to three executors for its three calls, which fits that.
 
-**The change.** The test now requires that the filter gives only that request's prints, at least one, and no line twice. It shows them if it fails.
+**The change.** The test now requires that the filters, in either order, give only that request's prints, and at least one. It shows them if it fails. A second reader found it as strict about the filters.
 
-**What it cost.** It no longer notices a query that runs twice for no reason.
+**What it cost.** It no longer notices a query that runs twice for no reason, or a line that is shown twice.

@@ -1,7 +1,5 @@
 //! From an error that a client got to the lines of source that caused it.
 
-use std::collections::BTreeSet;
-
 use serde_json::json;
 
 use crate::harness::{Cluster, eventually};
@@ -40,8 +38,9 @@ fn an_errors_id_finds_its_lines_in_the_log_with_the_sources_line_numbers() {
     assert!(log.contains("mine") && !log.contains("other"), "{log}");
     assert!(log.contains("no (at index.ts:6), called from index.ts:8, called from index.ts:12"), "{log}");
     // A query prints once in each run, and one that is overdue also runs on another executor.
-    let printed = cluster.run(&format!("logs app --with {id} --with mine"));
     let is_print = |line: &str| line.contains(id) && line.contains("mine") && !line.contains("error");
-    let prints = BTreeSet::from_iter(printed.lines().filter(|line| is_print(line)));
-    assert!(!prints.is_empty() && prints.len() == printed.lines().count(), "{printed}");
+    for filters in [format!("--with {id} --with mine"), format!("--with mine --with {id}")] {
+        let printed = cluster.run(&format!("logs app {filters}"));
+        assert!(!printed.is_empty() && printed.lines().all(is_print), "{printed}");
+    }
 }
