@@ -17,6 +17,7 @@ use crate::page::{self, Counts, Shown, THREAD_LENGTH, TIMELINE_LENGTH};
 use crate::population::STARS;
 use crate::report::{Class, Pages};
 use crate::session::{Post, Session};
+use crate::steps::{self, Timed};
 use crate::text::{self, LOADED, Nonce};
 
 /// How many posts of a timeline the user may go on to act on.
@@ -255,6 +256,19 @@ impl Visit<'_> {
         if let Err(Miss::Refused) = answer {
             lane.record(Class::Refusal, due, Some(self.due - due));
         }
+        if let (Ok(response), Some(window)) = (&answer, lane.window(due))
+            && !response.timing.is_empty()
+        {
+            lane.report.borrow_mut().timed.push(Timed {
+                class,
+                is_cold: self.cold,
+                window,
+                gateway: response.gateway,
+                misses: response.stats.misses,
+                took: steps::millis(self.due - due),
+                steps: steps::parse(&response.timing),
+            });
+        }
         let totals = &mut lane.report.borrow_mut().totals;
         let mut response = answer.map_err(|miss| {
             match miss {
@@ -288,7 +302,9 @@ impl Visit<'_> {
         };
         let Session { name, token, strays, .. } = &mut *self.session;
         let route = if std::mem::take(strays) { Route::any() } else { Route::of(name) };
-        let request = Request { function: action.function(), arguments, token, key: &key, affinity: name };
+        let is_traced = traffic.traced > 0.0 && fastrand::f64() < traffic.traced;
+        let request =
+            Request { function: action.function(), arguments, token, key: &key, affinity: name, is_traced };
         let elsewhere = self.rng.u32(..);
         let rerouted = async || {
             let affinity = &elsewhere.to_string();

@@ -176,6 +176,11 @@ pub(crate) struct Traffic {
     /// Share of writes sent twice at once under one key
     #[arg(long, global = true, default_value_t = 0.005)]
     pub duplicate: f64,
+    // Off by default, as the report keeps each such request. Turn it on to choose what to speed up. It gains no speed.
+    // See journal/runs/where-the-peaks-time-goes.md.
+    /// Share of requests that are traced, for a table of where their time went
+    #[arg(long, global = true, default_value_t = 0.0, value_parser = share)]
+    pub traced: f64,
     /// Arrivals are rounded up to this many microseconds, so that one wake-up and one packet serve several
     #[arg(long, global = true, default_value_t = 250, value_parser = clap::value_parser!(u64).range(1..))]
     pub grain_us: u64,

@@ -113,7 +113,7 @@ impl Client {
         self.budget.earn();
         loop {
             let attempt = self.balancer.choose(&mut route, Instant::now());
-            let gateway = &self.gateways[attempt.gateway];
+            let (place, gateway) = (attempt.gateway, &self.gateways[attempt.gateway]);
             self.held_back.update(|count| count + u64::from(gateway.is_full()));
             let result = self.budget.wait(gateway.send(request), &mut patience, deadline).await;
             match &result {
@@ -124,7 +124,11 @@ impl Client {
             }
             let trouble = match result {
                 Some(Ok(response)) if response.status == 429 => return Err(Miss::Refused),
-                Some(Ok(response)) if response.status < 500 => return Ok(response),
+                Some(Ok(response)) if response.status < 500 => {
+                    let mut response = response;
+                    response.gateway = place;
+                    return Ok(response);
+                }
                 Some(Ok(response)) => format!("{} {}", response.status, response.text()),
                 Some(Err(error)) => error.to_string(),
                 None => "timed out".to_owned(),

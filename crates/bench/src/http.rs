@@ -25,6 +25,8 @@ use crate::http2;
 /// Room for a typical page, so that it arrives in one read.
 const FIRST_READ: usize = 16 << 10;
 const MAX_ANSWER_BYTES: usize = 64 << 20;
+/// Only the answer's header is wanted, so all traced calls have the same.
+const TRACE_PARENT: &str = "00-00000000000000000000000000000001-0000000000000001-01";
 
 /// A call. Headers that are empty are not sent.
 #[derive(Clone, Copy, Default)]
@@ -34,6 +36,16 @@ pub struct Request<'a> {
     pub token: &'a str,
     pub key: &'a str,
     pub affinity: &'a str,
+    pub is_traced: bool,
+}
+
+impl Request<'_> {
+    /// The headers that differ between calls, by their names in lower case.
+    pub(crate) fn headers(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let parent = if self.is_traced { TRACE_PARENT } else { "" };
+        let names = ["hence-session", "idempotency-key", "hence-affinity", "traceparent"];
+        names.into_iter().zip([self.token, self.key, self.affinity, parent]).filter(|it| !it.1.is_empty())
+    }
 }
 
 pub struct Response {
@@ -43,6 +55,10 @@ pub struct Response {
     pub stats: Stats,
     /// How busy the gateway's machine is, in percent, if it says.
     pub load: Option<u8>,
+    /// Its `Server-Timing`, if it was traced.
+    pub(crate) timing: String,
+    /// Which of the client's gateways sent it.
+    pub(crate) gateway: usize,
     bytes: Vec<u8>,
     body_start: usize,
 }
@@ -55,6 +71,8 @@ impl Response {
             token: header("hence-session").to_owned(),
             stats: Stats::parse(header("hence-stats")),
             load: header("hence-load").parse().ok(),
+            timing: header("server-timing").to_owned(),
+            gateway: 0,
             bytes: Vec::new(),
             body_start: 0,
         }
@@ -205,15 +223,11 @@ impl Gateway {
     }
 
     fn encode(&self, request: Request<'_>) -> io::Result<Vec<u8>> {
-        let Request { function, arguments, token, key, affinity } = request;
+        let Request { function, arguments, .. } = request;
         let mut bytes = Vec::with_capacity(FIRST_READ);
         write!(bytes, "POST /v1/apps/{}/call/{function} HTTP/1.1\r\n{}", self.app, self.fixed_headers)?;
-        for (name, value) in
-            [("Hence-Session", token), ("Idempotency-Key", key), ("Hence-Affinity", affinity)]
-        {
-            if !value.is_empty() {
-                write!(bytes, "{name}: {value}\r\n")?;
-            }
+        for (name, value) in request.headers() {
+            write!(bytes, "{name}: {value}\r\n")?;
         }
         write!(bytes, "Content-Length: {}\r\n\r\n{arguments}", arguments.len())?;
         Ok(bytes)

@@ -90,12 +90,10 @@ impl Pool {
     }
 
     fn head(&self, request: Request<'_>) -> http::Result<http::Request<()>> {
-        let Request { function, token, key, affinity, .. } = request;
-        let mut head = http::Request::post([&self.url, function].concat())
+        let mut head = http::Request::post([&self.url, request.function].concat())
             .header(AUTHORIZATION, self.authorization.clone())
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        let headers = [("hence-session", token), ("idempotency-key", key), ("hence-affinity", affinity)];
-        for (name, value) in headers.into_iter().filter(|(_, value)| !value.is_empty()) {
+        for (name, value) in request.headers() {
             let mut value = HeaderValue::from_str(value)?;
             // These differ each time, and would only push the rest out of the compression table.
             value.set_sensitive(true);

@@ -154,7 +154,8 @@ impl Lane {
         let key = format!("{name}-{}-{}", run.options, run.start_ms);
         let text = text::compose(nonce, user, "", self.args.data.text_bytes);
         let arguments = &json!({"user": user, "text": text}).to_string();
-        let request = Request { function: "post", arguments, key: &key, token, affinity: user };
+        let request =
+            Request { function: "post", arguments, key: &key, token, affinity: user, is_traced: false };
         self.client.insist(request).await
     }
 

@@ -44,6 +44,7 @@ mod report;
 mod schedule;
 mod search;
 mod session;
+mod steps;
 mod summary;
 mod tally;
 mod text;
@@ -83,6 +84,9 @@ pub fn run(args: Args) -> Result<()> {
     if args.output.json {
         println!("{}", serde_json::to_string(&summary)?);
     } else {
+        if !report.timed.is_empty() {
+            print!("{}", steps::Table(&report.timed));
+        }
         print!("{}", summary.table(args.output.windows));
     }
     if summary.failures.is_empty() {

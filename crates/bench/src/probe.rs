@@ -43,7 +43,14 @@ pub async fn watch_visibility(lane: Rc<Lane>) -> Result<()> {
 async fn probe(lane: &Lane, writer: &str, reader: &str) -> Result<Option<Duration>, Anomaly> {
     let text = text::compose(Nonce::new(lane.run, fastrand::u64(..)), writer, "", 0);
     let arguments = &json!({"user": writer, "text": text}).to_string();
-    let post = Request { function: "post", arguments, key: &new_key(), token: "", affinity: writer };
+    let post = Request {
+        function: "post",
+        arguments,
+        key: &new_key(),
+        token: "",
+        affinity: writer,
+        is_traced: false,
+    };
     let Some(posted) = send(lane, post).await else { return Ok(None) };
     let (id, acknowledged) = (page::created(posted.body())?, Instant::now());
     let arguments = &json!({"user": reader}).to_string();

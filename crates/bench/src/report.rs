@@ -11,10 +11,11 @@ use crate::http::Stats;
 use crate::latency::Latencies;
 use crate::mix::Action;
 use crate::proportions::Proportions;
+use crate::steps::Timed;
 use crate::tally::Tally;
 
 /// What is timed.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Class {
     Read,
     Write,
@@ -154,6 +155,8 @@ pub struct Report {
     pub anomalies: Anomalies,
     /// By the digest of the post's id.
     pub tallies: FxHashMap<u64, Tally>,
+    #[serde(default)]
+    pub timed: Vec<Timed>,
 }
 
 impl Report {
@@ -165,6 +168,7 @@ impl Report {
             totals: Totals::default(),
             anomalies: Anomalies::default(),
             tallies: FxHashMap::default(),
+            timed: Vec::new(),
         }
     }
 
@@ -187,6 +191,7 @@ impl Report {
             self.tallies.entry(digest).and_modify(|known| known.merge(&tally)).or_insert(tally);
         }
         self.totals += other.totals;
+        self.timed.extend(other.timed);
         Ok(())
     }
 

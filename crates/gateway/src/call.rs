@@ -135,6 +135,8 @@ pub struct Served {
     pub digest: Option<String>,
     /// A live query's time is up, and it has no outcome but the one that its client had.
     pub is_unchanged: bool,
+    /// Where its time went, if it was traced.
+    pub timing: Option<Box<str>>,
 }
 
 impl Served {
@@ -153,6 +155,7 @@ impl Served {
             is_checked: false,
             digest: None,
             is_unchanged: false,
+            timing: None,
         }
     }
 }

@@ -41,6 +41,7 @@ mod route_key;
 mod routing;
 mod secrets;
 mod sends;
+mod steps;
 mod stutter;
 mod terms;
 mod trace;

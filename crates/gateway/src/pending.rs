@@ -19,6 +19,7 @@ use crate::probes::CheckId;
 use crate::reach::Reach;
 use crate::refusals::Seniority;
 use crate::secrets::id_of;
+use crate::steps::Steps;
 use crate::trace::Parent;
 
 /// An attempt's id is its ticket, then this many bits of its number.
@@ -44,6 +45,8 @@ pub struct Job {
     pub source: Option<IpAddr>,
     pub affinity: Option<Text>,
     pub parent: Option<Parent>,
+    /// Present if its client is to be told where its time went.
+    pub steps: Option<Box<Steps>>,
     /// When it came to its lane, and for how long it had waited behind its user's other calls.
     pub arrived: Moment,
     /// When its request's date was read.
@@ -75,6 +78,7 @@ impl Job {
             source: None,
             affinity: None,
             parent: None,
+            steps: None,
             dated: arrived,
             arrived,
             held_back: Duration::ZERO,

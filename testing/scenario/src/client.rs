@@ -98,8 +98,14 @@ impl Session {
         calls.update(|calls| calls + 1);
         let mut first = true;
         loop {
-            let request =
-                Request { function, arguments: &arguments, token: &self.token, key: &key, affinity };
+            let request = Request {
+                function,
+                arguments: &arguments,
+                token: &self.token,
+                key: &key,
+                affinity,
+                is_traced: false,
+            };
             let failure = match gateways[fastrand::usize(..gateways.len())].send(request).await {
                 Ok(response) if response.status == 200 => {
                     let result = serde_json::from_slice(response.body())?;

@@ -139,7 +139,9 @@ impl<'a> Reply<'a> {
             with_date(|date| add("Date", &[date]));
         }
         let [a, b, c, d] = &mut [itoa::Buffer::new(); 4];
-        if let Some(Served { token, stats, is_mutation, is_route, is_checked, digest, .. }) = self.served {
+        if let Some(Served { token, stats, is_mutation, is_route, is_checked, digest, timing, .. }) =
+            self.served
+        {
             add("Hence-Session", &[token]);
             if *is_mutation {
                 add("Hence-Mutation", &["1"]);
@@ -150,6 +152,10 @@ impl<'a> Reply<'a> {
             }
             if let Some(digest) = digest {
                 add("Hence-Digest", &[digest]);
+            }
+            // A route's response is the app's own.
+            if let Some(timing) = timing.as_ref().filter(|_| !is_route) {
+                add("Server-Timing", &[timing]);
             }
             #[rustfmt::skip]
             add("Hence-Stats", &[

@@ -157,7 +157,8 @@ impl Caller {
 
     async fn attempt(self: Rc<Self>, message: Rc<Message>, gateway: usize, affinity: String) -> Attempt {
         let Message { operation, function, arguments, tokens, key } = &*message;
-        let request = Request { function, arguments, token: tokens, key, affinity: &affinity };
+        let request =
+            Request { function, arguments, token: tokens, key, affinity: &affinity, is_traced: false };
         let (recording, gateway) = (&self.shared.recording, gateway % self.gateways.len());
         let sent = recording.now();
         let exchange = async {

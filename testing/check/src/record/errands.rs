@@ -272,7 +272,8 @@ impl Errands {
             },
             _ => {}
         }
-        let request = Request { function, arguments: &arguments, token: &token, key: &key, affinity: "" };
+        let request =
+            Request { function, arguments: &arguments, token: &token, key: &key, ..Request::default() };
         let sent = self.caller.recording().now();
         let response = match deed {
             ShortTimeout => {

@@ -135,8 +135,13 @@ impl Client {
         let (began, key, arguments) =
             (Instant::now(), uuid::Uuid::now_v7().to_string(), arguments.to_string());
         loop {
-            let request =
-                Request { function, arguments: &arguments, token: &self.token, key: &key, affinity: "" };
+            let request = Request {
+                function,
+                arguments: &arguments,
+                token: &self.token,
+                key: &key,
+                ..Request::default()
+            };
             let gateway = fastrand::choice(&self.shared.gateways).expect("a cluster has gateways");
             let last = match timeout(ATTEMPT_TIMEOUT, gateway.send_http2(request, None)).await {
                 Ok(Ok(response)) if response.status == 200 => {

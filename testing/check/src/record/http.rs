@@ -63,7 +63,7 @@ impl Gateway {
 
     /// Sends the request once over HTTP/2, with `Hence-Timeout` if there is a `timeout`.
     pub async fn send_http2(&self, request: Request<'_>, timeout: Option<Duration>) -> Result<Response> {
-        let Request { function, arguments, token, key, affinity } = request;
+        let Request { function, arguments, token, key, affinity, .. } = request;
         let timeout = timeout.map(|timeout| timeout.as_millis().to_string()).unwrap_or_default();
         let headers = [
             ("hence-session", token),

@@ -40,8 +40,7 @@ async fn call(gateway: &Rc<Gateway>, key: u32) -> usize {
             let gateway = gateway.clone();
             copies.spawn_local(async move {
                 let key = &key.to_string();
-                let request =
-                    Request { function: "ponder", arguments: ARGUMENTS, token: "", key, affinity: "" };
+                let request = Request { function: "ponder", arguments: ARGUMENTS, key, ..Request::default() };
                 gateway.send(request).await.is_ok_and(|response| response.status == 200)
             });
             sent += 1;
