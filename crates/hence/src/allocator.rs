@@ -1,12 +1,16 @@
 //! mimalloc, behind a thread cache that hands out the block which the thread freed last.
 //!
-//! That block is still in the processor's caches. mimalloc goes through a whole page's free list before it reuses one, so
+//! That block is the likeliest to be in the processor's caches. mimalloc goes through a whole page's free list before it reuses one, so
 //! nearly every allocation of a busy role would be a trip to memory. See journal/the-hop-to-an-executor.md.
+//!
+//! The cache lists its blocks in arrays, and never reads or writes one. A list that ran through the blocks would wait for memory
+//! whenever one had gone cold. See journal/waiting-for-memory-in-the-gateway.md.
 //!
 //! **Every block of a size class has that class's full size**, whichever thread allocated it, so any thread may keep it.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_void;
 use std::ptr::null_mut;
 
 use mimalloc::MiMalloc;
@@ -16,35 +20,48 @@ const MAX_BLOCK_BYTES: usize = 128 << 10;
 const CLASSES: usize = 49;
 /// What a thread may keep of each class.
 const KEPT_BYTES: usize = 128 << 10;
+const KEPT_BLOCKS: usize = 256;
 
-/// Free blocks, each of which begins with the address of the next.
+unsafe extern "C" {
+    /// Its blocks are aligned to 16 if their size is. Asked for that alignment outright, mimalloc adds 15 bytes to most
+    /// sizes, and so takes the next larger class.
+    safe fn mi_malloc(bytes: usize) -> *mut c_void;
+    safe fn mi_zalloc(bytes: usize) -> *mut c_void;
+}
+
+/// Free blocks. The first `length` of the `slots` have one each.
 struct Stack {
-    top: Cell<*mut u8>,
-    /// How many more bytes it may hold.
-    room: Cell<usize>,
+    slots: Cell<&'static [Cell<*mut u8>]>,
+    length: Cell<usize>,
 }
 
 thread_local! {
     static STACKS: [Stack; CLASSES] =
-        const { [const { Stack { top: Cell::new(null_mut()), room: Cell::new(0) } }; CLASSES] };
-    /// The bytes that this thread has taken from mimalloc, less those that it has given back.
-    static TAKEN: Cell<isize> = const { Cell::new(0) };
+        const { [const { Stack { slots: Cell::new(&[]), length: Cell::new(0) } }; CLASSES] };
+    static IN_USE: Cell<isize> = const { Cell::new(0) };
 }
 
 #[inline(always)]
-fn note_taken(bytes: isize) {
-    TAKEN.set(TAKEN.get().wrapping_add(bytes));
+fn note_use(bytes: isize) {
+    IN_USE.set(IN_USE.get().wrapping_add(bytes));
 }
 
-/// The bytes that the calling thread has allocated less those that it has freed, plus a constant. Its cache keeps no count of
-/// its own for this.
+/// The bytes that the calling thread has allocated less those that it has freed.
 pub fn in_use_by_this_thread() -> isize {
-    TAKEN.get() + STACKS.with(|stacks| stacks.iter().map(|stack| stack.room.get() as isize).sum::<isize>())
+    IN_USE.get()
 }
 
 /// Gives the calling thread a cache. It is never freed, so this is for threads that last as long as the process.
 pub fn cache_on_this_thread() {
-    STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(KEPT_BYTES)));
+    let classes = || std::iter::successors(Class::of(1, 1), |class| Class::of(class.bytes + 1, 1));
+    let mut slots = &*vec![Cell::new(null_mut()); classes().map(Class::most_kept).sum()].leak();
+    for class in classes() {
+        let own = slots.split_off(..class.most_kept()).expect("they have been counted");
+        STACKS.with(|stacks| {
+            stacks[class.index].length.set(0);
+            stacks[class.index].slots.set(own);
+        });
+    }
 }
 
 /// There are four classes to each doubling of size, as in mimalloc, so that rounding up to one wastes no more.
@@ -68,15 +85,17 @@ impl Class {
         Some(Class { index: 4 * shift + quarters - 16, bytes: quarters << shift })
     }
 
+    fn most_kept(self) -> usize {
+        (KEPT_BYTES / self.bytes).min(KEPT_BLOCKS)
+    }
+
     #[inline(always)]
     fn pop(self) -> Option<*mut u8> {
         STACKS.with(|stacks| {
-            let Stack { top, room } = &stacks[self.index];
-            let block = Some(top.get()).filter(|block| !block.is_null())?;
-            // SAFETY: `push` wrote this, and nothing else has had the block since.
-            top.set(unsafe { block.cast::<*mut u8>().read() });
-            room.set(room.get() + self.bytes);
-            Some(block)
+            let Stack { slots, length } = &stacks[self.index];
+            let top = slots.get().get(length.get().wrapping_sub(1))?;
+            length.set(length.get() - 1);
+            Some(top.get())
         })
     }
 
@@ -87,52 +106,51 @@ impl Class {
     #[inline(always)]
     unsafe fn push(self, block: *mut u8) -> bool {
         STACKS.with(|stacks| {
-            let Stack { top, room } = &stacks[self.index];
-            let Some(left) = room.get().checked_sub(self.bytes) else { return false };
-            room.set(left);
-            // SAFETY: every class has the size and the alignment for an address.
-            unsafe { block.cast::<*mut u8>().write(top.replace(block)) };
+            let Stack { slots, length } = &stacks[self.index];
+            let Some(slot) = slots.get().get(length.get()) else { return false };
+            slot.set(block);
+            length.set(length.get() + 1);
             true
         })
     }
 }
 
-/// What mimalloc is asked for.
+/// Returns a layout's class, and counts so many more of its blocks as in use.
 #[inline(always)]
-fn padded(layout: Layout) -> Layout {
-    // SAFETY: the alignment is a power of two, and no class is large.
-    let of_class = |class: Class| unsafe { Layout::from_size_align_unchecked(class.bytes, ALIGN) };
-    Class::of(layout.size(), layout.align()).map_or(layout, of_class)
+fn count(layout: Layout, blocks: isize) -> Option<Class> {
+    let class = Class::of(layout.size(), layout.align());
+    note_use(blocks * class.map_or(layout.size(), |class| class.bytes) as isize);
+    class
 }
 
 pub struct Allocator;
 
-// SAFETY: every block is mimalloc's, with the padded layout, and is either in use or on one thread's stack.
+// SAFETY: every block is mimalloc's, has the size of its class if there is one, and is either in use or on one thread's stack.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let kept = Class::of(layout.size(), layout.align()).and_then(Class::pop);
-        kept.unwrap_or_else(|| {
-            note_taken(padded(layout).size() as isize);
+        match count(layout, 1) {
+            Some(class) => class.pop().unwrap_or_else(|| mi_malloc(class.bytes).cast()),
             // SAFETY: the size is not zero.
-            unsafe { MiMalloc.alloc(padded(layout)) }
-        })
+            None => unsafe { MiMalloc.alloc(layout) },
+        }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        note_taken(padded(layout).size() as isize);
-        // SAFETY: the size is not zero.
-        unsafe { MiMalloc.alloc_zeroed(padded(layout)) }
+        match count(layout, 1) {
+            Some(class) => mi_zalloc(class.bytes).cast(),
+            // SAFETY: the size is not zero.
+            None => unsafe { MiMalloc.alloc_zeroed(layout) },
+        }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        // SAFETY: the caller gives up a block that was allocated with this layout.
+        // SAFETY: the caller gives up a block that was allocated with this layout. mimalloc goes by its address alone.
         unsafe {
-            if !Class::of(layout.size(), layout.align()).is_some_and(|class| class.push(block)) {
-                note_taken(-(padded(layout).size() as isize));
-                MiMalloc.dealloc(block, padded(layout));
+            if !count(layout, -1).is_some_and(|class| class.push(block)) {
+                MiMalloc.dealloc(block, layout);
             }
         }
     }
@@ -143,7 +161,7 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             match (Class::of(layout.size(), layout.align()), Class::of(size, layout.align())) {
                 (None, None) => {
-                    note_taken(size as isize - layout.size() as isize);
+                    note_use(size as isize - layout.size() as isize);
                     MiMalloc.realloc(block, layout, size)
                 }
                 (old, new) if old == new => block,
@@ -171,6 +189,20 @@ mod tests {
             let Class { index, bytes } = Class::of(size, 1).unwrap();
             assert!((size..size + ALIGN.max(size / 4)).contains(&bytes) && bytes.is_multiple_of(ALIGN));
             assert_eq!(*sizes[index].get_or_insert(bytes), bytes);
+        }
+    }
+
+    #[test]
+    fn a_block_is_aligned_and_takes_no_more_than_its_class() {
+        unsafe extern "C" {
+            fn mi_usable_size(block: *const u8) -> usize;
+        }
+        for size in (1..MAX_BLOCK_BYTES).step_by(13) {
+            for block in [Vec::with_capacity(size), vec![0u8; size]] {
+                assert!(block.as_ptr().addr().is_multiple_of(ALIGN));
+                // SAFETY: the block is mimalloc's.
+                assert_eq!(unsafe { mi_usable_size(block.as_ptr()) }, Class::of(size, 1).unwrap().bytes);
+            }
         }
     }
 
