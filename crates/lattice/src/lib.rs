@@ -42,7 +42,7 @@ pub use limits::{MAX_JSON_DEPTH, MAX_NAME_BYTES, MAX_READ_BYTES, MAX_WRITE_BYTES
 pub use origin::Origin;
 pub use packed_map::PackedMap;
 pub use part::{Items, Part};
-pub use prefetch::{prefetch, prefetch_line};
+pub use prefetch::{prefetch, prefetch_whole};
 pub use record::{Op, Record, Salvage, Write};
 pub use set::Adds;
 pub use value::{Selector, Value};

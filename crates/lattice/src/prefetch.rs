@@ -6,22 +6,31 @@ const LINE: usize = 64;
 /// takes as long as hundreds of instructions, but a dozen can be under way together.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
+    prefetch_first(value, MAX_BYTES);
+}
+
+/// Does the same for up to 8 KB, of a value that will not be read in order, or not at once.
+#[inline]
+pub fn prefetch_whole<T: ?Sized>(value: &T) {
+    prefetch_first(value, 8 << 10);
+}
+
+#[inline]
+fn prefetch_first<T: ?Sized>(value: &T, bytes: usize) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
     let skew = start.addr() % LINE;
-    for offset in (0..skew + size_of_val(value).min(MAX_BYTES)).step_by(LINE) {
-        prefetch_line(start.wrapping_sub(skew).wrapping_add(offset));
+    for offset in (0..skew + size_of_val(value).min(bytes)).step_by(LINE) {
+        line(start.wrapping_sub(skew).wrapping_add(offset));
     }
 }
 
-/// Does the same for the one line that has this address, which need not be valid.
 #[cfg(target_arch = "x86_64")]
 #[inline]
-#[allow(clippy::not_unsafe_ptr_arg_deref, reason = "nothing is read")]
-pub fn prefetch_line(address: *const u8) {
+fn line(address: *const i8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has the instruction, and it cannot fault.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) };
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub fn prefetch_line(_: *const u8) {}
+fn line(_: *const i8) {}

@@ -27,6 +27,14 @@ pub struct Event {
     pub is_last: bool,
 }
 
+/// What a driver's waits have found.
+#[derive(Default)]
+pub(crate) struct Events {
+    pub ready: Vec<Event>,
+    /// Room for the kernel's form of them. On the stack, each of its pages would be touched in every wait.
+    raw: Vec<libc::epoll_event>,
+}
+
 /// A driver's two sets, which are one and the same unless it coalesces wake-ups.
 #[derive(Clone)]
 pub(crate) struct Pollers {
@@ -73,18 +81,16 @@ impl Poller {
             .map(drop)
     }
 
-    pub(crate) fn wait(&self, until: Moment, events: &mut Vec<Event>) -> io::Result<()> {
-        let mut ready = [const { std::mem::MaybeUninit::<libc::epoll_event>::uninit() }; EVENTS_A_TURN];
+    pub(crate) fn wait(&self, until: Moment, Events { ready, raw }: &mut Events) -> io::Result<()> {
+        raw.resize(EVENTS_A_TURN, libc::epoll_event { events: 0, u64: 0 });
         let count = loop {
-            match self.wait_once(until, ready.as_mut_ptr().cast()) {
+            match self.wait_once(until, raw.as_mut_ptr()) {
                 // A process that was stopped must hear its peers before it judges their silence.
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 result => break result? as usize,
             }
         };
-        events.extend(ready[..count].iter().map(|event| {
-            // SAFETY: the kernel filled in the first `count`.
-            let libc::epoll_event { events, u64: token } = unsafe { event.assume_init() };
+        ready.extend(raw[..count].iter().map(|&libc::epoll_event { events, u64: token }| {
             let hung_up = events & (libc::EPOLLERR | libc::EPOLLHUP) as u32 != 0;
             let is_last = hung_up || events & libc::EPOLLRDHUP as u32 != 0;
             Event { token, readable: hung_up || events & READ != 0, writable: events & WRITE != 0, is_last }

@@ -1,10 +1,11 @@
 //! A non-blocking connection, with or without TLS. While idle it holds no buffer of its own.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, Write};
 use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use rustix::net::{RecvFlags, SendFlags};
 use socket2::{Socket, TcpKeepalive};
 
 use crate::Poller;
@@ -24,6 +25,11 @@ pub fn is_private(ip: IpAddr) -> bool {
         IpAddr::V4(ip) => ip.is_loopback() || ip.is_private(),
         IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local(),
     }
+}
+
+/// The C library's own call would also take two locked instructions, so that the thread could be cancelled in it.
+fn receive(socket: &Socket, buffer: &mut [u8]) -> io::Result<usize> {
+    Ok(rustix::net::recv(socket, buffer, RecvFlags::empty())?.0)
 }
 
 /// Where a thread's connections read into, one after another.
@@ -111,7 +117,7 @@ impl Stream {
 
     /// Reads once. The result may be empty; the end of the stream is `UnexpectedEof`.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<&'a [u8]> {
-        let mut raw = match self.socket.read(&mut scratch.raw) {
+        let mut raw = match receive(&self.socket, &mut scratch.raw) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(length) => &scratch.raw[..length],
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => &[],
@@ -148,10 +154,11 @@ impl Stream {
         &mut self.outgoing
     }
 
-    /// The same, for one of a batch of messages. A new batch gets room for about as much as the last ones had.
+    /// The same, for one of a batch of messages. A new batch gets room for as much as the last ones had. That is rounded up,
+    /// so that the allocator mostly gives it the same block again.
     pub fn outgoing_batch(&mut self) -> &mut Vec<u8> {
         if self.outgoing.capacity() == 0 {
-            self.outgoing.reserve(self.usual_batch);
+            self.outgoing.reserve(self.usual_batch.next_power_of_two());
         }
         &mut self.outgoing
     }
@@ -205,7 +212,7 @@ impl Stream {
     fn write(&mut self) -> io::Result<()> {
         let Some(tls) = &mut self.tls else {
             if self.sent < self.outgoing.len() {
-                self.sent += self.socket.write(&self.outgoing[self.sent..])?;
+                self.sent += rustix::net::send(&self.socket, &self.outgoing[self.sent..], SendFlags::NOSIGNAL)?;
             }
             return if self.backlog() == 0 { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) };
         };

@@ -111,6 +111,9 @@ pub trait Io {
 
 /// A protocol. A turn is any number of `receive` and `lost` calls, then one `poll`.
 pub trait Machine {
+    /// Shows it messages that it is about to receive, so that it can fetch what they need from memory all at once.
+    fn prefetch(&self, _messages: &[Message]) {}
+
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io);
 
     fn lost(&mut self, peer: Peer, io: &mut dyn Io);

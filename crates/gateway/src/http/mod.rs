@@ -36,7 +36,7 @@ use hence_wire::{Io, Machine, Message, Moment, Peer};
 use crate::{Gateway, Ticket};
 use calls::{MAX_WORKERS, worker_of};
 pub(crate) use calls::{ticket_of_live_run, ticket_of_no_worker};
-use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request, Stranger};
+use queues::{Answer, Answers, Batch, Delivery, Inbox, Outbox, Request, Stranger, room_after};
 pub(crate) use response::Reply;
 pub(crate) use routes::{Found, Sites};
 pub(crate) use waits::CATCHING_UP;
@@ -157,7 +157,8 @@ impl Server {
         }
         let load = self.gateway.routes_locally().then_some((self.load * 100.0) as u8);
         for (inbox, answers) in self.inboxes.iter().zip(&mut self.answers).filter(|(_, it)| !it.is_empty()) {
-            let answers = Answers { answers: std::mem::take(answers), load };
+            let next = Vec::with_capacity(room_after(answers.len(), 64));
+            let answers = Answers { answers: std::mem::replace(answers, next), load };
             match self.own_worker {
                 Some(_) => inbox.leave(Delivery::Answers(answers)),
                 None => inbox.send_answers(answers, now),
@@ -176,12 +177,20 @@ fn spawn(number: usize, mut driver: Driver, mut worker: Worker, prepare: fn()) -
 }
 
 impl Host for Server {
+    fn prefetch_sockets(&self, events: &[Event]) {
+        self.own_worker.iter().for_each(|worker| worker.prefetch_sockets(events));
+    }
+
     fn ready(&mut self, event: Event, io: &mut dyn Io) -> usize {
         self.own_worker.as_mut().map_or(0, |worker| worker.ready(event, io))
     }
 }
 
 impl Machine for Server {
+    fn prefetch(&self, messages: &[Message]) {
+        self.gateway.prefetch(messages);
+    }
+
     fn receive(&mut self, from: Peer, message: Message, io: &mut dyn Io) {
         let is_map = matches!(message, Message::Control(Control::Map(_) | Control::Patch(_)));
         self.gateway.receive(from, message, io);

@@ -18,6 +18,12 @@ use crate::{Call, Problem, Response, Ticket};
 /// A worker that is this many turns ahead of the gateway waits for it, and leaves requests in their sockets.
 const MAX_BATCHES: usize = 16;
 
+/// How much room to make for a turn's items, when the last turn had so many. The sizes are few, so that the allocator mostly gives
+/// the same block again.
+pub fn room_after(last: usize, usual: usize) -> usize {
+    last.next_power_of_two().clamp(usual, 4 * usual)
+}
+
 /// The requests that a worker has read in one turn.
 #[derive(Default)]
 pub struct Batch {
@@ -136,8 +142,12 @@ impl Outbox {
 
     pub fn flush(&mut self) {
         if self.len() > 0 {
+            let next = Batch {
+                requests: Vec::with_capacity(room_after(self.len(), 64)),
+                text: String::with_capacity(room_after(self.batch.text.len(), 16 << 10)),
+            };
             // If the gateway has stopped, the process is about to end.
-            let _ = self.batches.send(std::mem::take(&mut self.batch));
+            let _ = self.batches.send(std::mem::replace(&mut self.batch, next));
             self.gateway.iter().for_each(Waker::wake);
         }
     }

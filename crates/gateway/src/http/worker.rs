@@ -11,8 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use hence_lattice::{prefetch, prefetch_whole};
 use hence_net::tls::Acceptor;
 use hence_net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stream};
+use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 use slab::Slab;
 
@@ -25,6 +27,7 @@ use super::places::WaitingPlaces;
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
 use super::waits::Pauses;
+use crate::Served;
 
 /// For requests that are partly received and responses that are partly sent, all of the gateway's together.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -240,8 +243,18 @@ impl Worker {
         }
     }
 
+    /// Starts to fetch these connections. Each is used so seldom that it has gone cold.
+    fn prefetch_connections(&self, slots: impl Iterator<Item = usize>) {
+        slots.filter_map(|slot| self.connections.get(slot)).for_each(|it| prefetch(it.protocol()));
+    }
+
     fn respond(&mut self, Answers { answers, load }: Answers, now: Moment) {
-        for (ticket, answer) in answers {
+        self.prefetch_connections(answers.iter().map(|&(ticket, _)| slot_of(ticket)));
+        let mut answers = answers.into_iter();
+        while let Some((ticket, answer)) = answers.next() {
+            if let Some((_, Answer::Call(Ok(Served { outcome: Outcome::Returned(next), .. })))) = answers.as_slice().first() {
+                prefetch_whole(&**next);
+            }
             let slot = slot_of(ticket);
             self.places.release(ticket);
             let reply = match &answer {
@@ -328,6 +341,11 @@ impl Worker {
 }
 
 impl Host for Worker {
+    fn prefetch_sockets(&self, events: &[Event]) {
+        let slots = events.iter().filter_map(|event| event.token.checked_sub(FIRST_HOST_TOKEN));
+        self.prefetch_connections(slots.map(|slot| slot as usize));
+    }
+
     fn ready(&mut self, event: Event, io: &mut dyn Io) -> usize {
         let (now, before) = (io.now(), self.outbox.len());
         if event.token == listeners::TOKEN {
