@@ -29,7 +29,7 @@ pub struct Call<Part> {
     pub function: Part,
     /// The app's key or a user's JWT. It is empty if there is no `Authorization`.
     pub bearer: Part,
-    /// Its hash, if it is a JWT that came through an HTTP worker.
+    /// Its hash, if it came through an HTTP worker.
     pub bearer_hash: Option<[u8; 32]>,
     /// Where it comes from, if it has no credential.
     pub source: Option<std::net::IpAddr>,

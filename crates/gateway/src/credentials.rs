@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use constant_time_eq::constant_time_eq;
 use hence_causal::Time;
 use hence_jwt::{BadJwt, Verdicts, Verified, Verifier};
 use hence_lattice::Text;
@@ -45,6 +46,20 @@ pub fn internal_key(map: &Map, key_hash: &[u8; 32]) -> String {
 /// The name by which a key or a JWT is looked up.
 pub(crate) fn hash(bearer: &str) -> [u8; 32] {
     if is_jwt(bearer) { hence_jwt::hash(bearer) } else { blake3::hash(bearer.as_bytes()).into() }
+}
+
+/// Gives the [`hash`] of each bearer. It remembers the last key, as an app's servers send the same one with every call.
+#[derive(Default)]
+pub(crate) struct Hasher(Option<(String, [u8; 32])>);
+
+impl Hasher {
+    pub fn hash(&mut self, bearer: &str) -> [u8; 32] {
+        match &self.0 {
+            Some((key, hash)) if constant_time_eq(key.as_bytes(), bearer.as_bytes()) => *hash,
+            _ if is_jwt(bearer) => hash(bearer),
+            _ => self.0.insert((bearer.into(), hash(bearer))).1,
+        }
+    }
 }
 
 /// No key has a dot.
@@ -194,5 +209,18 @@ pub fn is_open_to(access: Access, caller: &Caller) -> bool {
         Access::User => caller.user.is_some(),
         Access::Key => !caller.is_end_user,
         Access::Internal => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_bearer_is_taken_for_the_one_before() {
+        let mut hasher = Hasher::default();
+        for bearer in ["", "hk_a", "hk_a", "hk_b", "hk_", "a.b.c", "hk_", "a.b.d", "", "hk_a"] {
+            assert_eq!(hasher.hash(bearer), hash(bearer), "{bearer}");
+        }
     }
 }

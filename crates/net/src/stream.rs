@@ -212,7 +212,8 @@ impl Stream {
     fn write(&mut self) -> io::Result<()> {
         let Some(tls) = &mut self.tls else {
             if self.sent < self.outgoing.len() {
-                self.sent += rustix::net::send(&self.socket, &self.outgoing[self.sent..], SendFlags::NOSIGNAL)?;
+                self.sent +=
+                    rustix::net::send(&self.socket, &self.outgoing[self.sent..], SendFlags::NOSIGNAL)?;
             }
             return if self.backlog() == 0 { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) };
         };

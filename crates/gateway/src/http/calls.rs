@@ -48,9 +48,11 @@ pub fn slot_of(ticket: Ticket) -> usize {
 
 /// A batch of live queries names no function.
 fn app_and_function(path: &str) -> Option<(&str, Option<&str>)> {
+    const CALL: &str = "/call/";
     let rest = path.strip_prefix("/v1/apps/")?;
-    match rest.split_once("/call/") {
-        Some((app, function)) => Some((app, Some(function))),
+    // `split_once` would take longer to prepare its search than this takes.
+    match rest.as_bytes().windows(CALL.len()).position(|it| it == CALL.as_bytes()) {
+        Some(at) => Some((&rest[..at], Some(&rest[at + CALL.len()..]))),
         None => Some((rest.strip_suffix("/watch")?, None)),
     }
 }
@@ -194,7 +196,6 @@ impl Calls<'_> {
     fn call_from<'a>(&self, request: &'a Request, bearer: &'a str, waiting_since: Moment) -> Call<&'a str> {
         Call {
             bearer,
-            bearer_hash: credentials::is_jwt(bearer).then(|| hence_jwt::hash(bearer)),
             affinity: request.affinity.as_deref(),
             traceparent: request.traceparent,
             timeout: request.timeout,
@@ -234,8 +235,8 @@ impl Calls<'_> {
         if let Some(started) = self.with_route(&request, start) {
             return Handled::Started(started.unwrap_or_else(|it| self.outbox.refuse_stranger(self.slot, it)));
         }
-        if needs_key(&request)
-            && !self.has_key
+        if !self.has_key
+            && needs_key(&request)
             && let Err(stranger) = self.check_credential(&request)
         {
             return Handled::Started(self.outbox.refuse_stranger(self.slot, stranger));

@@ -12,7 +12,7 @@ use hence_net::{Socket, Stream, Waker};
 use hence_wire::Moment;
 
 use super::calls::new_ticket;
-use crate::credentials::Keys;
+use crate::credentials::{Hasher, Keys, is_jwt};
 use crate::{Call, Problem, Response, Ticket};
 
 /// A worker that is this many turns ahead of the gateway waits for it, and leaves requests in their sockets.
@@ -72,6 +72,7 @@ impl Batch {
 pub struct Outbox {
     worker: usize,
     serial: u64,
+    hasher: Hasher,
     batch: Batch,
     batches: SyncSender<Batch>,
     /// `None` if the worker runs within the gateway's turns.
@@ -83,7 +84,10 @@ impl Outbox {
         let (batches, receiver) = mpsc::sync_channel(MAX_BATCHES);
         // A ticket is also its request's id in the logs, so each process begins elsewhere.
         let serial = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()) >> 31;
-        (Outbox { worker, serial, batch: Batch::default(), batches, gateway }, receiver)
+        (
+            Outbox { worker, serial, hasher: Hasher::default(), batch: Batch::default(), batches, gateway },
+            receiver,
+        )
     }
 
     pub fn worker(&self) -> usize {
@@ -96,7 +100,8 @@ impl Outbox {
     }
 
     /// Adds a call from the connection in `slot`, and returns the ticket that its answer will have.
-    pub fn call(&mut self, slot: usize, call: Call<&str>) -> Ticket {
+    pub fn call(&mut self, slot: usize, mut call: Call<&str>) -> Ticket {
+        call.bearer_hash = Some(self.hasher.hash(call.bearer));
         let call = self.batch.write(call);
         self.ask(slot, Request::Call(call))
     }
@@ -132,7 +137,9 @@ impl Outbox {
     pub fn prepare_jwts(&self, inbox: &Inbox) {
         let text = |range: &Range<usize>| &self.batch.text[range.clone()];
         let jwts = Vec::from_iter(self.batch.requests.iter().filter_map(|(_, request)| match request {
-            Request::Call(call) => Some((call.bearer_hash?, (text(&call.app), text(&call.bearer)))),
+            Request::Call(call) if is_jwt(text(&call.bearer)) => {
+                Some((call.bearer_hash?, (text(&call.app), text(&call.bearer))))
+            }
             _ => None,
         }));
         if !jwts.is_empty() {

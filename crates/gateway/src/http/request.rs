@@ -326,7 +326,10 @@ fn read_head<'a>(bytes: &'a [u8], request: &mut Request<'a>) -> Result<Option<(u
 
 /// Refuses a line feed without a carriage return, which some proxies take for the end of a line and some do not.
 fn check_line_ends(lines: &[u8]) -> Result<(), Problem> {
-    let is_sound = memchr::memchr_iter(b'\n', lines).all(|end| lines[..end].ends_with(b"\r"));
+    // With no branch, this looks at many bytes at once.
+    let pairs = lines.iter().zip(lines.get(1..).unwrap_or_default());
+    let is_sound = pairs
+        .fold(!lines.starts_with(b"\n"), |all, (&last, &byte)| all & ((byte != b'\n') | (last == b'\r')));
     is_sound.then_some(()).ok_or(Problem::BadRequest("a line does not end with CR LF"))
 }
 
@@ -353,7 +356,11 @@ pub fn text(value: &[u8]) -> Option<Cow<'_, str>> {
 
 /// Undoes a path segment's percent-encoding.
 pub fn unescape(segment: &str) -> Cow<'_, str> {
-    percent_encoding::percent_decode_str(segment).decode_utf8_lossy()
+    if segment.contains('%') {
+        percent_encoding::percent_decode_str(segment).decode_utf8_lossy()
+    } else {
+        segment.into()
+    }
 }
 
 #[cfg(test)]

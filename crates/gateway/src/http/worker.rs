@@ -11,10 +11,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use hence_lattice::{prefetch, prefetch_whole};
+use hence_lattice::prefetch;
 use hence_net::tls::Acceptor;
 use hence_net::{Event, FIRST_HOST_TOKEN, Host, Listener, Poller, Scratch, Socket, Stream};
-use hence_wire::message::invoke::Outcome;
 use hence_wire::{Io, Machine, Message, Moment, Peer};
 use slab::Slab;
 
@@ -27,7 +26,6 @@ use super::places::WaitingPlaces;
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
 use super::waits::Pauses;
-use crate::Served;
 
 /// For requests that are partly received and responses that are partly sent, all of the gateway's together.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -250,11 +248,7 @@ impl Worker {
 
     fn respond(&mut self, Answers { answers, load }: Answers, now: Moment) {
         self.prefetch_connections(answers.iter().map(|&(ticket, _)| slot_of(ticket)));
-        let mut answers = answers.into_iter();
-        while let Some((ticket, answer)) = answers.next() {
-            if let Some((_, Answer::Call(Ok(Served { outcome: Outcome::Returned(next), .. })))) = answers.as_slice().first() {
-                prefetch_whole(&**next);
-            }
+        for (ticket, answer) in answers {
             let slot = slot_of(ticket);
             self.places.release(ticket);
             let reply = match &answer {
