@@ -123,6 +123,7 @@ Begin with the first two.
 | [http-2](http-2.md) | It costs more CPU, not less; why HTTP/1.1 is our own, and HTTP/2 is not |
 | [no-probes-on-one-machine](no-probes-on-one-machine.md) | The probes that a local cluster did not need, and what else a gateway's time goes to |
 | [a-lean-gateway](a-lean-gateway.md) | What is left to gain between a client and its executor |
+| [waiting-for-memory-in-the-gateway](waiting-for-memory-in-the-gateway.md) | Fetching a batch together, an allocator that took too much, and why a third could not be saved |
 | [a-busy-memo](a-busy-memo.md) | Queries that share one slow run of a memo |
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |
 | [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |
