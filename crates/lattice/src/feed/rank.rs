@@ -8,12 +8,30 @@ use std::cmp::Ordering;
 pub fn compare(a: &[u8], b: &[u8]) -> Ordering {
     if let ([b'"', a @ .., b'"'], [b'"', b @ .., b'"']) = (a, b) {
         // Up to its first escape, a string is its own JSON.
-        let at = a.iter().zip(b).position(|(a, b)| a != b || *a == b'\\').unwrap_or(a.len().min(b.len()));
+        let at = plain_prefix(a, b);
         if a.get(at) != Some(&b'\\') && b.get(at) != Some(&b'\\') {
             return a.get(at).cmp(&b.get(at));
         }
     }
     Rank::of(a).cmp(&Rank::of(b)).then_with(|| a.cmp(b))
+}
+
+/// How many bytes two texts begin with that are alike, and no backslash.
+#[inline]
+fn plain_prefix(a: &[u8], b: &[u8]) -> usize {
+    const ONES: u64 = u64::MAX / 0xff;
+    let mut at = 0;
+    for (a, b) in a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0) {
+        let (a, b) = (u64::from_le_bytes(*a), u64::from_le_bytes(*b));
+        // The lowest bit that this sets is in the first byte that was a backslash.
+        let others = a ^ (ONES * u64::from(b'\\'));
+        let stops = (a ^ b) | (others.wrapping_sub(ONES) & !others & (ONES << 7));
+        if stops != 0 {
+            return at + stops.trailing_zeros() as usize / 8;
+        }
+        at += 8;
+    }
+    at + a[at..].iter().zip(&b[at..]).take_while(|(a, b)| a == b && **a != b'\\').count()
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -109,6 +127,18 @@ pub fn unescape(inside: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn strings_rank_by_their_text_wherever_they_differ_or_have_an_escape() {
+        let pieces = ["", "a", "]", "\\n", "\\\\", "\\u0061", "é"];
+        let texts = (0..20).flat_map(|length| pieces.map(|piece| "a".repeat(length) + piece));
+        let texts = Vec::from_iter(texts.flat_map(|text| [text.clone() + "bbbbbbbbb", text]));
+        for (a, b) in texts.iter().flat_map(|a| texts.iter().map(move |b| (a, b))) {
+            let [json_a, json_b] = [a, b].map(|text| format!("\"{text}\""));
+            let expected = (super::unescape(a), &json_a).cmp(&(super::unescape(b), &json_b));
+            assert_eq!(super::compare(json_a.as_bytes(), json_b.as_bytes()), expected, "{a} {b}");
+        }
+    }
+
     #[test]
     fn entries_rank_by_class_and_then_by_value() {
         let rising = [
