@@ -93,7 +93,10 @@ pub fn scatter(records: &[Arc<Record>], wanted: &[&Wanted]) -> Vec<Vec<u8>> {
             }
             for id in &write.ids {
                 items.truncate(id_at);
-                append(&(ID + id.len()), &mut items);
+                match u8::try_from(ID + id.len()) {
+                    Ok(short @ ..0x80) => items.push(short),
+                    _ => _ = append(&(ID + id.len()), &mut items),
+                }
                 items.extend_from_slice(id.as_bytes());
                 cells.wanting(id).iter().for_each(|&share| give(&mut shares[share as usize], &items));
             }
@@ -111,32 +114,60 @@ fn append(value: &impl Serialize, bytes: &mut Vec<u8>) -> usize {
 
 /// Decodes a share.
 pub fn gather(mut bytes: &[u8]) -> postcard::Result<Vec<Arc<Record>>> {
-    let (mut records, mut writes, mut ids) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut records, mut writes) = (Vec::new(), Vec::new());
     let mut item = next_item(&mut bytes)?;
     while item == Some(RECORD) {
         let origin = take(&mut bytes)?;
         item = next_item(&mut bytes)?;
         while item == Some(WRITE) {
             let (family, op) = take(&mut bytes)?;
+            writes.push(Write { family, op, ids: take_ids(&mut bytes)? });
             item = next_item(&mut bytes)?;
-            while let Some(head @ ID..) = item {
-                let id = bytes.split_off(..head - ID).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
-                ids.push(Text::from_utf8(id).map_err(|_| postcard::Error::DeserializeBadUtf8)?);
-                item = next_item(&mut bytes)?;
-            }
-            // Stores hold records for long, so these get no room to spare.
-            let mut write = Write { family, op, ids: SmallVec::with_capacity(ids.len()) };
-            write.ids.extend(ids.drain(..));
-            writes.push(write);
         }
         records.push(Arc::new(Record { origin, writes: writes.split_off(0) }));
     }
     item.map_or(Ok(records), |_| Err(postcard::Error::DeserializeBadEncoding))
 }
 
+/// Takes the ids that come next.
+#[inline]
+fn take_ids(bytes: &mut &[u8]) -> postcard::Result<SmallVec<[Text; 1]>> {
+    let (all, mut count) = (*bytes, 0);
+    while next_id(bytes)?.is_some() {
+        count += 1;
+    }
+    let all = &all[..all.len() - bytes.len()];
+    // Short ids' lengths are ASCII, so those are all checked as one text.
+    let (text, mut rest, mut ids) =
+        (str::from_utf8(all).unwrap_or_default(), all, SmallVec::with_capacity(count));
+    while let Some(id) = next_id(&mut rest)? {
+        let end = all.len() - rest.len();
+        let id = text.get(end - id.len()..end).map_or_else(|| str::from_utf8(id), Ok);
+        ids.push(Text::new(id.map_err(|_| postcard::Error::DeserializeBadUtf8)?));
+    }
+    Ok(ids)
+}
+
+/// Takes the next item, if it is an id.
+#[inline]
+fn next_id<'a>(bytes: &mut &'a [u8]) -> postcard::Result<Option<&'a [u8]>> {
+    let mut rest = *bytes;
+    let Some(head @ ID..) = next_item(&mut rest)? else { return Ok(None) };
+    let id = rest.split_off(..head - ID).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    *bytes = rest;
+    Ok(Some(id))
+}
+
 #[inline]
 fn next_item(bytes: &mut &[u8]) -> postcard::Result<Option<usize>> {
-    (!bytes.is_empty()).then(|| take(bytes)).transpose()
+    match *bytes {
+        [] => Ok(None),
+        [short @ ..0x80, rest @ ..] => {
+            *bytes = rest;
+            Ok(Some(usize::from(*short)))
+        }
+        _ => take(bytes).map(Some),
+    }
 }
 
 #[inline]
