@@ -2,6 +2,7 @@ use std::marker::PhantomData;
 
 use hence_causal::Stamp;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Adds, Items, Json, PackedMap, Selector, Text};
 
@@ -23,9 +24,9 @@ impl Element for Json {
 
 impl Element for Adds {
     fn into_text(self) -> Json {
-        let mut text = String::with_capacity(11 * self.stamps().len());
-        self.stamps().iter().for_each(|stamp| Items::push_number(&mut text, stamp.0));
-        text.as_str().into()
+        let mut text = SmallVec::<[u8; 32]>::new();
+        self.stamps().iter().for_each(|stamp| Items::write_number(stamp.0, |byte| text.push(byte)));
+        str::from_utf8(&text).expect("numbers are written in ASCII").into()
     }
 
     fn from_text(text: &str) -> Adds {

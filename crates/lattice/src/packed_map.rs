@@ -13,6 +13,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{Items, Json, Text};
 
+/// A new base has room for pairs of the size of its first, up to this.
+const MAX_RESERVED_A_PAIR: usize = 32;
+
 /// Names and texts in turn, as [`Items`], in order of name.
 #[derive(Clone, Default)]
 struct Base {
@@ -162,6 +165,10 @@ impl PackedMap {
 impl<N: AsRef<str>, T: std::ops::Deref<Target = str>> FromIterator<(N, T)> for PackedMap {
     fn from_iter<I: IntoIterator<Item = (N, T)>>(pairs: I) -> PackedMap {
         let (mut pairs, mut base, mut last) = (pairs.into_iter().peekable(), Base::default(), None::<N>);
+        let (count, _) = pairs.size_hint();
+        let first_bytes = pairs.peek().map_or(0, |(name, text)| 2 + name.as_ref().len() + text.len());
+        base.starts.reserve_exact(count);
+        base.items.reserve_exact(count * first_bytes.min(MAX_RESERVED_A_PAIR));
         while let Some((name, text)) =
             pairs.next_if(|(name, _)| last.as_ref().is_none_or(|last| last.as_ref() < name.as_ref()))
         {
