@@ -206,7 +206,7 @@ impl History {
             return Err(Unread::TooLarge);
         }
         let (unlogged, unused) = (&mut Unlogged::new(), &mut Memo::default());
-        let is_page = matches!(selector, Selector::Page { .. });
+        let is_page = matches!(selector, Selector::Page { .. } | Selector::PageDown { .. });
         // Only this generation's changes are at hand to bring them to the snapshot.
         let known = is_page.then(|| self.gaps.lock().get(key).cloned()).flatten();
         let known = known.filter(|gaps| (base..=end).contains(&gaps.time));

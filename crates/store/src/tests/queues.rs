@@ -18,6 +18,8 @@ use crate::history::{Chains, History, Unread};
 struct Queue {
     engine: Engine,
     history: History,
+    /// Whether it stores each number's mirror image, and is read from its end.
+    is_mirrored: bool,
 }
 
 fn name(number: u64) -> Text {
@@ -25,17 +27,27 @@ fn name(number: u64) -> Text {
 }
 
 impl Queue {
-    fn new() -> Queue {
+    fn new(is_mirrored: bool) -> Queue {
         let engine = open(&MemoryDisk::default());
         let history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
-        Queue { history: history.with_chains(Chains::new(0, b"seed").sized_for(1)), engine }
+        Queue { history: history.with_chains(Chains::new(0, b"seed").sized_for(1)), engine, is_mirrored }
+    }
+
+    /// Turns a member into its stored name, or back.
+    fn mirror(&self, member: &str) -> Text {
+        if self.is_mirrored { name(999_999 - member.parse::<u64>().unwrap()) } else { member.into() }
     }
 
     fn record(&self, ops: impl IntoIterator<Item = Op>) -> Arc<Record> {
         let before = self.history.frontier();
         let origin = Origin::new(Stamp::new(Time(before.0 + 1), 0), View::at(before));
         let write = |op| Write { family: family(Kind::Set), op, ids: ["id".into()].into() };
-        Arc::new(Record { origin, writes: ops.into_iter().map(write).collect() })
+        let ops = ops.into_iter().map(|op| match op {
+            Op::Insert(member) => Op::Insert(self.mirror(&member)),
+            Op::Remove(member) => Op::Remove(self.mirror(&member)),
+            other => other,
+        });
+        Arc::new(Record { origin, writes: ops.map(write).collect() })
     }
 
     fn write(&mut self, ops: impl IntoIterator<Item = Op>) {
@@ -64,16 +76,25 @@ impl Queue {
 
     /// A page, and whether it had so many removed members to pass that a worker had to read it.
     fn page(&mut self, after: Option<u64>, limit: u32, snapshot: Time) -> (Vec<u64>, bool) {
-        let (key, after) = (Key { family: family(Kind::Set), id: "id".into() }, after.map(name));
-        let want = Want { key, selector: Selector::Page { after: after.clone(), limit } };
+        let (key, after) =
+            (Key { family: family(Kind::Set), id: "id".into() }, after.map(|it| self.mirror(&name(it))));
+        let selector = match self.is_mirrored {
+            true => Selector::PageDown { before: after.clone(), limit },
+            false => Selector::Page { after: after.clone(), limit },
+        };
+        let want = Want { key, selector };
         let mut reader = Reader::new(self.history.covering(snapshot).unwrap().rows.clone(), Mode::Cached);
         let mut excerpt = None;
         loop {
             let history = excerpt.as_mut().unwrap_or(&mut self.history);
             match history.read(&reader, &want, Place::of("id"), snapshot, &mut (1 << 30)).map(|it| it.value) {
                 Ok(Value::Set(set)) => {
-                    let page = set.page(after.as_deref(), limit).map(|(name, _)| name.parse().unwrap());
-                    return (page.collect(), excerpt.is_some());
+                    let number = |(name, _): (&str, &str)| self.mirror(name).parse().unwrap();
+                    let page = match self.is_mirrored {
+                        true => set.page_down(after.as_deref(), limit).map(number).collect(),
+                        false => set.page(after.as_deref(), limit).map(number).collect(),
+                    };
+                    return (page, excerpt.is_some());
                 }
                 Err(Unread::Fault(Fault::Cold)) if reader.fetch().unwrap() => {}
                 Err(Unread::Fault(Fault::Cold)) => {
@@ -88,7 +109,15 @@ impl Queue {
 
 #[test]
 fn only_the_first_page_passes_over_a_queues_removed_members() {
-    let mut queue = Queue::new();
+    drain(Queue::new(false));
+}
+
+#[test]
+fn so_it_is_if_the_queue_is_read_in_reverse() {
+    drain(Queue::new(true));
+}
+
+fn drain(mut queue: Queue) {
     queue.write((0..9000).map(name).map(Op::Insert));
     // The first is stuck there.
     queue.write((1..3000).map(name).map(Op::Remove));
@@ -107,8 +136,9 @@ fn only_the_first_page_passes_over_a_queues_removed_members() {
 
 #[test]
 fn rule_631_a_page_jumps_no_member_at_any_snapshot() {
-    for seed in 0..12 {
-        let (mut random, mut queue, mut past) = (Random::new(seed), Queue::new(), vec![BTreeSet::new()]);
+    for (seed, is_mirrored) in (0..12).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut random, mut queue, mut past) =
+            (Random::new(seed), Queue::new(is_mirrored), vec![BTreeSet::new()]);
         for now in 1..150u64 {
             let (first, count) = (random.within(0..1000), random.pick(&[1, 3, 100, 400]));
             let (numbers, is_insert) = (first..first + count, random.one_in(if count < 100 { 1 } else { 4 }));
