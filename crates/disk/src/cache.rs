@@ -76,6 +76,18 @@ fn advise(file: &File, extent: Range<u64>, advice: libc::c_int) {
     };
 }
 
+/// Asks for huge pages wherever a whole one fits in a table. A thread that first touches one waits while it is cleared.
+pub fn advise_huge_pages<T>(table: &[T]) {
+    const HUGE_PAGE_BYTES: usize = 2 << 20;
+    let start = table.as_ptr().cast::<u8>();
+    let skipped = start.addr().next_multiple_of(HUGE_PAGE_BYTES) - start.addr();
+    let length = size_of_val(table).saturating_sub(skipped) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+    if length > 0 {
+        // SAFETY: the pages lie within the table, and the advice changes nothing that a program can see.
+        unsafe { libc::madvise(start.wrapping_add(skipped).cast_mut().cast(), length, libc::MADV_HUGEPAGE) };
+    }
+}
+
 /// Has the kernel drop a file's clean pages, so that they are next read from the disk.
 pub fn advise_unneeded(file: &File) {
     advise(file, 0..0, libc::POSIX_FADV_DONTNEED);

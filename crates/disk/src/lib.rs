@@ -24,8 +24,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 pub use cache::{
-    Residency, advise_needed, advise_random, advise_unneeded, open_file_limit, read_without_waiting,
-    skip_access_times, write_behind,
+    Residency, advise_huge_pages, advise_needed, advise_random, advise_unneeded, open_file_limit,
+    read_without_waiting, skip_access_times, write_behind,
 };
 pub use cpu::{CoreTimes, thread_time, use_all_cores};
 pub use direct::{Extent, open_direct, read_directly, read_from_device, read_patiently};

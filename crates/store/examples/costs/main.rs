@@ -29,8 +29,8 @@ use rig::Rig;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
-    // SAFETY: it takes no pointers. A node's heap is on small pages too.
-    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+    // SAFETY: it takes no pointers. A node too has huge pages only where it asks for them.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 2, 0, 0) };
     let number =
         |at, default| std::env::args().nth(at).map_or(default, |text| text.parse().expect("a number"));
     let folder = tempfile::tempdir().expect("a temporary folder");

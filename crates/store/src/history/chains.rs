@@ -10,29 +10,62 @@ use xxhash_rust::xxh3::xxh3_64_with_secret;
 
 use super::journal::{Change, Journal, Touch};
 
-/// A store has one bucket for so many bytes of its memory. Its fullest generation then has two touches for each.
-const MEMORY_A_BUCKET: usize = 1024;
+/// A store has one bucket for so many bytes of its memory. Its fullest generation then has four touches for each.
+const MEMORY_A_BUCKET: usize = 2048;
 const MIN_BUCKETS: usize = 256;
-const MAX_BUCKETS: usize = 1 << 24;
-/// The low bits of a bucket count its touches, and start again from zero.
-const COUNT_BITS: u32 = 8;
+const MAX_BUCKETS: usize = 1 << 23;
 /// So many touches of one bucket make it worth asking whether they are of one busy key.
-pub const CHECK_EVERY: usize = 1 << COUNT_BITS;
+pub const CHECK_EVERY: usize = 1 << u8::BITS;
 /// How many buckets are fetched from memory together.
 const AHEAD: usize = 32;
 
 pub struct Chains {
-    /// One more than the number of the newest touch, above a count. It is zero if there has been none.
-    buckets: Box<[u64]>,
+    /// Each is a packed [`Bucket`], and zero if it has had no touch.
+    buckets: Box<[[u64; 2]]>,
     /// Users choose ids, and must not be able to put many in one bucket.
     secret: [u8; 192],
+}
+
+#[derive(Clone, Copy)]
+struct Bucket {
+    newest: Option<u64>,
+    count: u8,
+    /// The tag of the newest touch, and how far back from that the newest with another tag is, or zero. So a busy key does not
+    /// send the readers of those that share its bucket through all its touches.
+    tag: u16,
+    other_back: u32,
+}
+
+impl Bucket {
+    #[inline]
+    fn unpack([first, second]: [u64; 2]) -> Bucket {
+        Bucket {
+            newest: first.checked_sub(1),
+            count: second as u8,
+            tag: (second >> 16) as u16,
+            other_back: (second >> 32) as u32,
+        }
+    }
+
+    #[inline]
+    fn pack(self) -> [u64; 2] {
+        let second = u64::from(self.other_back) << 32 | u64::from(self.tag) << 16 | u64::from(self.count);
+        [self.newest.map_or(0, |number| number + 1), second]
+    }
+
+    /// The newest touch that may have this tag.
+    #[inline]
+    fn newest_for(self, tag: u16) -> Option<u64> {
+        let back = if tag == self.tag { 0 } else { Some(self.other_back).filter(|&back| back > 0)? };
+        Some(self.newest? - u64::from(back))
+    }
 }
 
 impl Default for Chains {
     /// Makes a small table, for a history that has few records or is not read.
     fn default() -> Chains {
         Chains {
-            buckets: vec![0; MIN_BUCKETS].into(),
+            buckets: vec![[0; 2]; MIN_BUCKETS].into(),
             secret: std::array::from_fn(|at| (at * 167 + 13) as u8),
         }
     }
@@ -47,12 +80,15 @@ impl Chains {
             .finalize_xof()
             .fill(&mut secret);
         let buckets = (memory_bytes / MEMORY_A_BUCKET).clamp(MIN_BUCKETS, MAX_BUCKETS);
-        Chains { buckets: vec![0; buckets].into(), secret }
+        let buckets = vec![[0; 2]; buckets].into_boxed_slice();
+        // Otherwise each touch waits for the page tables. The first few fill the whole of it, so none is cleared later.
+        hence_disk::advise_huge_pages(&buckets);
+        Chains { buckets, secret }
     }
 
     /// Makes an empty table with the same seed, for so many touches.
     pub fn sized_for(&self, touches: usize) -> Chains {
-        Chains { buckets: vec![0; 1 + 2 * touches].into(), secret: self.secret }
+        Chains { buckets: vec![[0; 2]; 1 + touches].into(), secret: self.secret }
     }
 
     /// A key's bucket, and the tag of its touches.
@@ -69,10 +105,11 @@ impl Chains {
         hence_lattice::prefetch(&self.buckets[self.locate(family, id).0]);
     }
 
-    /// The newest touch in a key's bucket, which may be of another key or long forgotten.
+    /// Where a key's [walk](Chains::walk) begins. That touch may be of another key, or long forgotten.
     #[inline]
     pub fn newest(&self, family: Family, id: &str) -> Option<u64> {
-        (self.buckets[self.locate(family, id).0] >> COUNT_BITS).checked_sub(1)
+        let (bucket, tag) = self.locate(family, id);
+        Bucket::unpack(self.buckets[bucket]).newest_for(tag)
     }
 
     /// Adds touches that are numbered from `first`. One in [`CHECK_EVERY`] of each bucket's goes in `sampled`.
@@ -84,14 +121,15 @@ impl Chains {
                 hence_lattice::prefetch(&self.buckets[*bucket]);
             }
             for ((number, touch), bucket) in (first..).zip(touches).zip(buckets) {
-                let old = self.buckets[bucket];
+                let old = Bucket::unpack(self.buckets[bucket]);
                 // A touch that is too far back for this is no longer held.
-                let back = (old >> COUNT_BITS)
-                    .checked_sub(1)
-                    .and_then(|previous| (number - previous).try_into().ok());
-                touch.back = back.unwrap_or(0);
-                let count = (old + 1) % (1 << COUNT_BITS);
-                self.buckets[bucket] = (number + 1) << COUNT_BITS | count;
+                let back_to =
+                    |touch: Option<u64>| touch.and_then(|it| u32::try_from(number - it).ok()).unwrap_or(0);
+                touch.back = back_to(old.newest);
+                let other = if touch.tag == old.tag { old.newest_for(!old.tag) } else { old.newest };
+                let count = old.count.wrapping_add(1);
+                self.buckets[bucket] =
+                    Bucket { newest: Some(number), count, tag: touch.tag, other_back: back_to(other) }.pack();
                 if count == 0 {
                     sampled.push(number);
                 }
@@ -99,7 +137,7 @@ impl Chains {
         }
     }
 
-    /// The touches from `floor` on that share a key's bucket, newest first, each with whether it is of that key.
+    /// A key's touches from `floor` on, among others of its bucket. They are newest first, each with whether it is the key's.
     #[inline]
     pub fn walk(
         &self,
@@ -108,7 +146,7 @@ impl Chains {
         journal: &Journal,
     ) -> impl Iterator<Item = (u64, bool)> {
         let (bucket, tag) = self.locate(family, id);
-        let mut next = (self.buckets[bucket] >> COUNT_BITS).checked_sub(1);
+        let mut next = Bucket::unpack(self.buckets[bucket]).newest_for(tag);
         std::iter::from_fn(move || {
             let number = next.filter(|&number| number >= floor)?;
             let (touch, change) = journal.get(number);
@@ -178,6 +216,19 @@ mod tests {
             assert_eq!(rig.touches(one.0, one.1, 0), [numbers[2], numbers[0]]);
             assert_eq!(rig.touches(other.0, other.1, 0), [numbers[1]]);
         }
+    }
+
+    #[test]
+    fn a_busy_keys_newest_touches_are_not_in_the_way_of_another_key_in_its_bucket() {
+        let mut rig = Rig::new(Chains::default().sized_for(0));
+        let own = rig.touch(COUNTS, [1]);
+        (0..5000).for_each(|_| _ = rig.touch(COUNTS, [2]));
+        let walk = |id, floor| Vec::from_iter(rig.chains.walk((COUNTS, id), floor, &rig.journal));
+        assert_eq!(
+            (walk("1", 0), walk("3", 0), walk("3", own + 1)),
+            (vec![(own, true)], vec![(own, false)], vec![])
+        );
+        assert_eq!(walk("2", own + 1).len(), 5000);
     }
 
     #[test]

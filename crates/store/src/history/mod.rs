@@ -41,6 +41,10 @@ use crate::engine::{Mode, Reader, RowKey, Rows, Version};
 use crate::fold::Backlog;
 use crate::layout;
 
+/// A key is busy if it is touched again within so many touches, or soon enough to have this many in its generation.
+const SOON: u64 = 1024;
+const BUSY_TOUCHES: u64 = 512;
+
 /// Roughly what a record takes in memory, until it is in a journal.
 pub fn weigh(record: &Record) -> usize {
     let writes = record.writes.iter().map(|write| 160 + 32 * write.ids.len());
@@ -144,7 +148,10 @@ impl History {
     fn keep_up_with(&mut self, number: u64) {
         let (touch, change) = self.journal.get(number);
         let previous = number - u64::from(touch.back);
-        if previous < self.newest.touches.start || self.journal.get(previous).0.tag != touch.tag {
+        let is_soon = |since_base: u64| u64::from(touch.back) <= SOON.max(since_base / BUSY_TOUCHES);
+        if !previous.checked_sub(self.newest.touches.start).is_some_and(is_soon)
+            || self.journal.get(previous).0.tag != touch.tag
+        {
             return;
         }
         let key = Key { family: change.family, id: touch.id.clone() };
