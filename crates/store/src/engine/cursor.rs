@@ -165,6 +165,8 @@ impl Cursor {
         self.ahead.start += 1;
         self.block =
             BlockDecoder::new(take_frame(&mut self.ahead_bytes, offset).ok_or_else(|| self.damage())?);
+        // A merge has read ahead in all its runs, which is more than the processor's cache holds.
+        self.ahead_bytes.chunks(256).take(5).for_each(hence_lattice::prefetch);
         Ok(true)
     }
 

@@ -58,7 +58,7 @@ use index_cache::IndexCache;
 pub use memory::{DiskCounts, DiskImage, MemoryDisk, Operation, Sector, SectorFault};
 pub use reader::{FETCH_ROUNDS, Mode, Reader};
 pub use real::{RealDisk, check_folder};
-pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink};
+pub use row::{BlockDecoder, BlockEncoder, Cell, RowKey, RowKeyBuf, Sink, is_same_id};
 pub use scrub::Pass;
 pub use set_aside::SetAside;
 pub use staging::{Imports, Staging};

@@ -1,7 +1,7 @@
 //! Numbers and strings of bytes, one after another, and the checksummed frames that hold them.
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::{Fault, Result};
 
@@ -40,6 +40,7 @@ impl<'a> Packed<'a> {
         let number;
         (number, self.0) = match self.0 {
             [small @ ..0x80, rest @ ..] => (u64::from(*small), rest),
+            [low, high @ ..0x80, rest @ ..] => (u64::from(low & 0x7f) | u64::from(*high) << 7, rest),
             longer => postcard::take_from_bytes(longer).map_err(|_| Fault::Malformed)?,
         };
         if number <= MAX_NUMBER { Ok(number) } else { Err(Fault::Malformed) }
@@ -76,6 +77,11 @@ pub fn text(chunk: &[u8]) -> Result<&str> {
     str::from_utf8(chunk).map_err(|_| Fault::Malformed)
 }
 
+/// This library uses AVX2 if the processor has it.
+fn checksum(covered: &[u8], offset: u64) -> u64 {
+    XxHash3_64::oneshot_with_seed(offset, covered)
+}
+
 /// Begins a frame: a length, a body that the caller appends, and a checksum. Returns where it begins.
 pub fn begin_frame(out: &mut Vec<u8>) -> usize {
     out.extend_from_slice(&[0; LENGTH_BYTES]);
@@ -87,7 +93,7 @@ pub fn begin_frame(out: &mut Vec<u8>) -> usize {
 pub fn end_frame(out: &mut Vec<u8>, start: usize, offset: u64) {
     let length = u32::try_from(out.len() - start - LENGTH_BYTES).expect("a frame is under 4 GiB");
     out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-    let checksum = xxh3_64_with_seed(&out[start..], offset);
+    let checksum = checksum(&out[start..], offset);
     out.extend_from_slice(&checksum.to_le_bytes());
 }
 
@@ -95,7 +101,7 @@ pub fn end_frame(out: &mut Vec<u8>, start: usize, offset: u64) {
 pub fn take_frame(bytes: &mut Bytes, offset: u64) -> Option<Bytes> {
     let end = LENGTH_BYTES + u32::from_le_bytes(*bytes.first_chunk()?) as usize;
     let (covered, rest) = bytes.split_at_checked(end)?;
-    if xxh3_64_with_seed(covered, offset).to_le_bytes() != *rest.first_chunk()? {
+    if checksum(covered, offset).to_le_bytes() != *rest.first_chunk()? {
         return None;
     }
     let body = bytes.slice(LENGTH_BYTES..end);
@@ -135,4 +141,21 @@ pub fn sound_copy(bytes: Bytes) -> Option<(Bytes, bool)> {
     let first = take_frame(&mut bytes.clone(), 0);
     let both = first.is_some() && second.is_some();
     Some((first.or(second)?, both))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn frames_have_the_checksums_that_earlier_releases_gave_them() {
+        let bytes = Vec::from_iter((0..5000u32).map(|at| (at.wrapping_mul(0x9e37_79b9) >> 24) as u8));
+        for (length, offset) in
+            (0..bytes.len()).flat_map(|length| [(length, 0), (length, 77 << (length % 40))])
+        {
+            let covered = &bytes[..length];
+            assert_eq!(
+                super::checksum(covered, offset),
+                xxhash_rust::xxh3::xxh3_64_with_seed(covered, offset)
+            );
+        }
+    }
 }

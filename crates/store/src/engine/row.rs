@@ -45,8 +45,27 @@ pub struct RowKey<'a> {
 impl Ord for RowKey<'_> {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.place, self.id, self.family, self.part).cmp(&(other.place, other.id, other.family, other.part))
+        let ids = || if is_same_id(self.id, other.id) { Ordering::Equal } else { self.id.cmp(other.id) };
+        self.place
+            .cmp(&other.place)
+            .then_with(ids)
+            .then_with(|| (self.family, self.part).cmp(&(other.family, other.part)))
     }
+}
+
+/// Ids at one place are nearly always equal, and mostly too short to be worth a call of `memcmp`.
+#[inline]
+pub fn is_same_id(a: &[u8], b: &[u8]) -> bool {
+    fn ends<const N: usize>(id: &[u8]) -> Option<(&[u8; N], &[u8; N])> {
+        id.first_chunk().zip(id.last_chunk())
+    }
+    a.len() == b.len()
+        && match a.len() {
+            4..=8 => ends::<4>(a) == ends::<4>(b),
+            9..=16 => ends::<8>(a) == ends::<8>(b),
+            17..=32 => ends::<16>(a) == ends::<16>(b),
+            _ => a == b,
+        }
 }
 
 impl PartialOrd for RowKey<'_> {
@@ -106,7 +125,7 @@ impl<'a> RowKey<'a> {
     /// Whether both rows belong to one key.
     #[inline]
     pub fn is_same_key(self, other: RowKey) -> bool {
-        self.place == other.place && self.family == other.family && self.id == other.id
+        self.place == other.place && self.family == other.family && is_same_id(self.id, other.id)
     }
 }
 
@@ -124,9 +143,25 @@ impl RowKeyBuf {
     #[inline]
     pub fn set(&mut self, key: RowKey) {
         self.place = key.place.0;
-        self.id = SmallVec::from_slice(key.id);
+        if self.id.len() == key.id.len() {
+            self.id.copy_from_slice(key.id);
+        } else {
+            self.id.clear();
+            self.id.extend_from_slice(key.id);
+        }
+        self.set_within_id(key);
+    }
+
+    /// Does the same, given a key of its own id.
+    #[inline]
+    fn set_within_id(&mut self, key: RowKey) {
         self.family = key.family.0;
         self.part = key.part.map(SmallVec::from_slice);
+    }
+
+    #[inline]
+    pub fn place(&self) -> Place {
+        Place(self.place)
     }
 
     /// Borrows it.
@@ -247,7 +282,7 @@ impl BlockEncoder {
     #[inline]
     fn encode(&mut self, out: &mut Vec<u8>, key: RowKey, form: u8, value: &[u8]) {
         let last = self.last.get();
-        let has_id = !self.is_begun || last.place != key.place || last.id != key.id;
+        let has_id = !self.is_begun || last.place != key.place || !is_same_id(last.id, key.id);
         let has_family = !self.is_begun || last.family != key.family;
         let flag = |flag: u8, is_set: bool| if is_set { flag } else { 0 };
         let form = form | flag(RESETS, key.resets) | flag(HAS_LIFE, !key.life.is_empty());
@@ -268,7 +303,11 @@ impl BlockEncoder {
             put_chunk(out, key.life);
         }
         put_chunk(out, value);
-        self.last.set(key);
+        if has_id {
+            self.last.set(key);
+        } else {
+            self.last.set_within_id(key);
+        }
         self.is_begun = true;
     }
 }

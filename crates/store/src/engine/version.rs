@@ -405,6 +405,13 @@ pub struct Rows {
     pub imports: Imports,
 }
 
+/// Where a table is among some [`Rows`].
+#[derive(Clone, Copy)]
+pub(super) struct Position {
+    run: u32,
+    slice: u32,
+}
+
 impl Rows {
     /// The rows in some runs that no version lists, oldest first.
     pub fn uncommitted(runs: &[Vec<Slice>], imports: &Imports) -> Rows {
@@ -425,11 +432,17 @@ impl Rows {
 
     /// The table that each run has for a place, newest first.
     #[inline]
-    pub(super) fn tables_at(&self, place: Place) -> impl Iterator<Item = &Arc<Table>> {
-        self.runs.iter().filter_map(move |run| {
-            let slice = run.slices.get(run.slices.partition_point(|slice| slice.span.last < place))?;
-            (slice.span.first <= place).then_some(&slice.table)
+    pub(super) fn positions_at(&self, place: Place) -> impl Iterator<Item = Position> {
+        (0..).zip(&*self.runs).filter_map(move |(number, run)| {
+            let slice = run.slices.partition_point(|slice| slice.span.last < place);
+            (run.slices.get(slice)?.span.first <= place)
+                .then_some(Position { run: number, slice: slice as u32 })
         })
+    }
+
+    #[inline]
+    pub(super) fn table(&self, at: Position) -> &Arc<Table> {
+        &self.runs[at.run as usize].slices[at.slice as usize].table
     }
 
     /// The same rows in `spans`, and none elsewhere.

@@ -107,9 +107,8 @@ impl RunWriter {
 
     /// Adds a row, whose key must be above the last.
     pub fn push(&mut self, key: RowKey, cell: Cell) -> Result<()> {
-        let last = self.encoder.last().get();
-        let is_new_place = key.place > last.place;
-        if !is_new_place && self.current.is_some() && key <= last {
+        let is_new_place = key.place > self.encoder.last().place();
+        if !is_new_place && self.current.is_some() && key <= self.encoder.last().get() {
             return Err(Fault::Malformed);
         }
         if is_new_place && self.is_full() {

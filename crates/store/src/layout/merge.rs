@@ -4,12 +4,13 @@
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hence_lattice::{Kind, Order, Place};
+use hence_lattice::{Kind, Place};
+use smallvec::SmallVec;
 
 use super::collection;
 use super::dates::{self, Expired};
-use super::feed::combine::{Combined, Fragment, Plan, lie_in_order};
-use super::feed::{CHUNK_BYTES, Form, FragmentWriter, Head};
+use super::feed::combine::{Combined, Fragment, Plan, Survey};
+use super::feed::{CHUNK_BYTES, FragmentWriter, Head};
 use super::scalar::Number;
 use crate::engine::{
     Cell, Cursor, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, RunCursor, Sink, Slice,
@@ -48,7 +49,7 @@ enum Entries {
 /// The bytes that a merger has passed.
 #[derive(Default)]
 pub struct Passed {
-    /// Those of each table, by its number, with their blobs. A merge meets few tables, and mostly the latest.
+    /// Those of each table, by its number, with their blobs.
     pub tables: Vec<(u64, u64)>,
     /// Those of all tables, without their blobs.
     pub rows: u64,
@@ -56,21 +57,27 @@ pub struct Passed {
     pub blobs: BTreeMap<u64, u64>,
     /// Each of the blobs, if it is given a set for them.
     pub values: Option<BTreeSet<Value>>,
+    /// For each run, where in `tables` its last row was counted.
+    latest: Vec<usize>,
 }
 
 impl Passed {
     #[inline]
-    fn add(&mut self, row: &Cursor) -> Result<()> {
+    fn add(&mut self, run: usize, row: &Cursor) -> Result<()> {
         let (key_bytes, cell) = (row.key().stored_bytes(), row.cell()?);
         self.rows += key_bytes + cell.stored_bytes();
         if let Cell::Blob(blob) = cell {
             *self.blobs.entry(blob.file.number()).or_default() += blob.length;
             self.values.as_mut().map(|values| values.insert((blob.file.number(), blob.offset, blob.length)));
         }
-        match self.tables.iter_mut().rfind(|(table, _)| *table == row.table_number()) {
-            Some((_, sum)) => *sum += key_bytes + cell.length(),
-            None => self.tables.push((row.table_number(), key_bytes + cell.length())),
+        let (number, latest) = (row.table_number(), &mut self.latest[run]);
+        if self.tables.get(*latest).is_none_or(|(table, _)| *table != number) {
+            *latest = self.tables.iter().rposition(|(table, _)| *table == number).unwrap_or_else(|| {
+                self.tables.push((number, 0));
+                self.tables.len() - 1
+            });
         }
+        self.tables[*latest].1 += key_bytes + cell.length();
         Ok(())
     }
 
@@ -89,8 +96,9 @@ impl Merger {
     /// Does as [`Merger::new`] does, with another way of scanning.
     pub fn in_mode(mode: Mode, runs: Vec<Vec<Slice>>, is_bottom: bool) -> Result<Merger> {
         let reader = Reader::new(Rows::default(), mode);
+        let passed = Passed { latest: vec![0; runs.len()], ..Passed::default() };
         let runs = runs.into_iter().map(|slices| RunCursor::new(slices, &reader)).collect::<Result<_>>()?;
-        let (place, sources, entries, feed, passed, has_dropped, expired) = Default::default();
+        let (place, sources, entries, feed, has_dropped, expired) = Default::default();
         Ok(Merger { runs, reader, is_bottom, expired, place, sources, entries, feed, passed, has_dropped })
     }
 
@@ -111,24 +119,31 @@ impl Merger {
 
     /// Finds the runs whose row has the lowest key, and returns whether there are any.
     fn find_sources(&mut self) -> bool {
-        let mut lowest: Option<&Cursor> = None;
-        self.sources.clear();
-        for (index, run) in self.runs.iter().enumerate().rev() {
-            let Some(row) = &run.current else { continue };
-            let compare =
-                |lowest: &Cursor| row.place().cmp(&lowest.place()).then_with(|| row.key().cmp(&lowest.key()));
-            match lowest.map_or(Ordering::Less, compare) {
+        // Which runs are at the lowest place is as good as random, so these two loops do not branch on it.
+        let places =
+            || self.runs.iter().enumerate().filter_map(|(at, run)| Some((at, run.current.as_ref()?.place())));
+        let Some(place) = places().map(|(_, place)| place.0).min().map(Place) else { return false };
+        self.place = Some(place);
+        self.sources.resize(self.runs.len(), 0);
+        let mut here = 0;
+        for (index, own) in places().rev() {
+            self.sources[here] = index;
+            here += usize::from(own == place);
+        }
+        let key = |index: usize| self.runs[index].current.as_ref().expect("it has a place").key();
+        let (mut lowest, mut found) = (key(self.sources[0]), 1);
+        for at in 1..here {
+            let (index, own) = (self.sources[at], key(self.sources[at]));
+            match own.cmp(&lowest) {
                 Ordering::Greater => continue,
                 Ordering::Equal => {}
-                Ordering::Less => {
-                    self.sources.clear();
-                    lowest = Some(row);
-                }
+                Ordering::Less => (lowest, found) = (own, 0),
             }
-            self.sources.push(index);
+            self.sources[found] = index;
+            found += 1;
         }
-        self.place = lowest.map(Cursor::place).or(self.place);
-        lowest.is_some()
+        self.sources.truncate(found);
+        true
     }
 
     /// If a source resets the key, moves the older runs past all its rows. Returns whether one does.
@@ -139,6 +154,7 @@ impl Merger {
         };
         self.sources.drain(..at);
         let (newer, older) = self.runs.split_at_mut(self.sources[0] + 1);
+        let older = (newer.len()..).zip(older);
         let head = newer.last().and_then(|run| run.current.as_ref()).expect("it is a source").key();
         self.has_dropped |= pass_key(older, head, &self.reader, &mut self.passed)?;
         Ok(true)
@@ -153,57 +169,70 @@ impl Merger {
             let Some(life) = self.expired.life_of(key)? else {
                 let mut head = RowKeyBuf::default();
                 head.set(key);
-                self.has_dropped |= pass_key(&mut self.runs, head.get(), &self.reader, &mut self.passed)?;
+                self.has_dropped |=
+                    pass_key((0..).zip(&mut self.runs), head.get(), &self.reader, &mut self.passed)?;
                 return Ok(());
             };
             *settled = dates::pack(life);
             self.has_dropped |= settled.is_empty();
             key.life = settled;
         }
-        for older in rows.clone().skip(1) {
-            self.has_dropped = self.has_dropped
-                || match (key.family.kind(), key.part) {
-                    (Kind::Feed | Kind::Counter, _) => false,
-                    (kind @ (Kind::Set | Kind::Map), None) => {
-                        !collection::is_within(kind, older.cell()?, newest.cell()?)
-                    }
-                    _ => true,
-                };
-        }
-        match key.family.kind() {
+        let kind = key.family.kind();
+        self.has_dropped = self.has_dropped
+            || match (kind, key.part) {
+                (Kind::Feed | Kind::Counter, _) => false,
+                (Kind::Set | Kind::Map, None) => {
+                    let mut older = rows.clone().skip(1);
+                    older.try_fold(false, |has, older| -> Result<bool> {
+                        Ok(has || !collection::is_within(kind, older.cell()?, newest.cell()?))
+                    })?
+                }
+                _ => self.sources.len() > 1,
+            };
+        match kind {
             Kind::Feed if key.part.is_some() => return Err(Fault::Malformed),
             Kind::Feed => {
-                let (mut plan, mut held) = (Plan::NONE, 0);
-                let mut counted = 0;
+                let (mut plan, mut held, mut heads) = (Plan::NONE, 0, SmallVec::<[_; 16]>::new());
                 for row in rows.clone() {
-                    let (head, _) = Head::unpack(row.cell()?)?;
-                    counted += usize::from(!plan.is_final);
+                    let (head, entries) = Head::unpack(row.cell()?)?;
+                    if !plan.is_final {
+                        heads.push((head, entries));
+                    }
                     held += head.held();
                     plan.add_older(head);
                 }
                 plan.is_final |= self.is_bottom;
-                let heads = rows.clone().take(counted).map(|row| Head::unpack(row.cell()?));
-                let end_to_end = match plan.order_if_uniform() {
-                    Some(Order::Appended) => Some(Form::Appended),
-                    Some(Order::Ranked) => lie_in_order(heads)?.then_some(Form::Ranked),
-                    None => None,
-                };
+                let is_gone = self.is_bottom && plan.growth.count == 0 && key.life.is_empty();
+                let Survey { end_to_end, are_whole } = Survey::of(plan, &heads)?;
                 if let Some(form) = end_to_end {
                     self.feed.begin(key, Head::new(plan.growth, form, plan.is_final));
                     self.entries = Some(Entries::Next(plan.growth.count));
                 } else {
-                    let fragments = rows.take(counted).map(|row| Fragment::at(row.clone(), &self.reader));
+                    let fragments = rows.take(heads.len()).map(|row| Fragment::at(row.clone(), &self.reader));
                     let combined = Combined::of(plan, fragments.collect::<Result<_>>()?, &self.reader)?;
                     self.feed.begin(key, combined.head);
                     self.has_dropped |= combined.head.held() < held;
                     self.entries = Some(Entries::Combined(combined.into()));
-                    pass_key(&mut self.runs, self.feed.head(), &self.reader, &mut self.passed)?;
                 }
-                if self.is_bottom && plan.growth.count == 0 && self.feed.head().life.is_empty() {
+                if is_gone {
                     self.feed.abandon();
                     self.has_dropped = true;
                 }
-                return self.merge_entries(sink);
+                if !are_whole || held != plan.growth.count || heads.len() < self.sources.len() {
+                    drop(heads);
+                    if end_to_end.is_none() {
+                        pass_key(
+                            (0..).zip(&mut self.runs),
+                            self.feed.head(),
+                            &self.reader,
+                            &mut self.passed,
+                        )?;
+                    }
+                    return self.merge_entries(sink);
+                }
+                self.entries = None;
+                heads.iter().try_for_each(|(_, entries)| self.feed.push_all(entries, sink))?;
+                self.feed.flush(sink)?;
             }
             kind @ (Kind::Counter | Kind::Max) => {
                 let mut number = Number::new(kind);
@@ -218,7 +247,7 @@ impl Merger {
         }
         for &index in &self.sources {
             let run = &mut self.runs[index];
-            run.current.iter().try_for_each(|row| self.passed.add(row))?;
+            run.current.iter().try_for_each(|row| self.passed.add(index, row))?;
             run.advance(&self.reader)?;
         }
         Ok(())
@@ -241,7 +270,8 @@ impl Merger {
                 return self.feed.flush(sink);
             }
         };
-        while let Some(run) = self.sources.last().map(|&index| &mut self.runs[index]) {
+        while let Some(&index) = self.sources.last() {
+            let run = &mut self.runs[index];
             let is_here =
                 |row: &&Cursor| Some(row.place()) == self.place && row.key().is_same_key(self.feed.head());
             let Some(row) = run.current.as_ref().filter(is_here) else {
@@ -249,7 +279,7 @@ impl Merger {
                 continue;
             };
             let (cell, is_part) = (row.cell()?, row.key().part.is_some());
-            self.passed.add(row)?;
+            self.passed.add(index, row)?;
             let mut entries = match cell {
                 _ if !is_part => Head::unpack(cell)?.1,
                 Cell::Inline(entries) => entries,
@@ -279,11 +309,16 @@ impl Merger {
 }
 
 /// Moves some runs past all their rows of a key, and returns whether they had any.
-fn pass_key(runs: &mut [RunCursor], head: RowKey, reader: &Reader, passed: &mut Passed) -> Result<bool> {
+fn pass_key<'r>(
+    runs: impl Iterator<Item = (usize, &'r mut RunCursor)>,
+    head: RowKey,
+    reader: &Reader,
+    passed: &mut Passed,
+) -> Result<bool> {
     let mut had_rows = false;
-    for run in runs {
+    for (index, run) in runs {
         while let Some(row) = run.current.as_ref().filter(|row| row.key().is_same_key(head)) {
-            passed.add(row)?;
+            passed.add(index, row)?;
             had_rows = true;
             run.advance(reader)?;
         }

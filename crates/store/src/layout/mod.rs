@@ -24,6 +24,8 @@ mod merge;
 pub mod scalar;
 pub mod versions;
 
+use hence_causal::Stamp;
+use hence_lattice::feed::Append;
 use hence_lattice::{Kind, MAX_NAME_BYTES, Op, Origin, Write};
 pub use merge::Merger;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
@@ -35,6 +37,13 @@ use crate::engine::{Cell, RowKey};
 pub struct Delta<'a> {
     pub op: &'a Op,
     pub origin: &'a Origin,
+}
+
+impl<'a> Delta<'a> {
+    #[inline]
+    pub fn as_append(self) -> Option<(Stamp, Append<'a>)> {
+        Some((self.origin.stamp, self.op.as_append()?))
+    }
 }
 
 /// Whether a write changes those of its ids that [fit](fits). It does not if its op is of another kind

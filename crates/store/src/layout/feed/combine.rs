@@ -3,7 +3,7 @@
 //! | The fragments | Are | In memory |
 //! |---|---|---|
 //! | All appended | put end to end | one row |
-//! | All ranked, and [in order as they lie](lie_in_order) | put end to end by a merge | one row |
+//! | All ranked, and [in order as they lie](Survey) | put end to end by a merge | one row |
 //! | All ranked, with no `keep` raised | merged as sorted lists | one row of each |
 //! | Any others, which only a change of declaration makes | replayed, if nothing older counts; or else logged | all entries |
 
@@ -28,6 +28,7 @@ impl Entry {
     }
 }
 
+#[inline]
 pub fn json_of(mut entry: &[u8]) -> &[u8] {
     take_entry(&mut entry).map_or(&[], |(_, json)| json)
 }
@@ -128,6 +129,7 @@ impl Plan {
         Plan { growth: Growth::NONE, order: None, keep: 0, is_uniform: true, is_final: false };
 
     /// Adds a fragment that is older than all so far, unless the plan is final.
+    #[inline]
     pub fn add_older(&mut self, head: Head) {
         if self.is_final {
             return;
@@ -152,28 +154,46 @@ impl Plan {
     }
 }
 
-/// Whether ranked fragments are sorted when put end to end, as they are if entries come in about their order. It is given
-/// what their heads hold, newest first, and says no if that is not enough to tell.
-pub fn lie_in_order<'a>(heads: impl Iterator<Item = Result<(Head, &'a [u8])>>) -> Result<bool> {
-    let mut newer = None;
-    for head in heads {
-        let (head, mut entries) = head?;
-        if head.held() > 0
-            && let Some((held, mut above)) = newer.replace((head.held(), entries))
-        {
-            let (mut lowest, mut seen) = (above, 0);
-            while !above.is_empty() {
-                (lowest, seen) = (take_entry(&mut above)?.0, seen + 1);
-            }
-            if seen < held
-                || entries.is_empty()
-                || compare_entries(lowest, take_entry(&mut entries)?.0).is_lt()
+/// What the heads of some fragments show.
+pub struct Survey {
+    /// Their form together, if they need only be put end to end. So it is with ranked ones if entries come in about their
+    /// order, and the heads are enough to tell.
+    pub end_to_end: Option<Form>,
+    /// Whether that is so, and the heads hold all the entries.
+    pub are_whole: bool,
+}
+
+impl Survey {
+    const MUST_COMBINE: Survey = Survey { end_to_end: None, are_whole: false };
+
+    /// It is given the heads that a plan has counted, and the entries in each, newest first.
+    #[inline]
+    pub fn of(plan: Plan, heads: &[(Head, &[u8])]) -> Result<Survey> {
+        let Some(order) = plan.order_if_uniform() else { return Ok(Survey::MUST_COMBINE) };
+        let (mut are_whole, mut lowest) = (true, None);
+        for &(head, mut entries) in heads {
+            if order == Order::Ranked
+                && head.held() > 0
+                && (!are_whole
+                    || lowest.is_some() && entries.is_empty()
+                    || lowest.is_some_and(|lowest| compare_entries(lowest, first_of(entries)).is_lt()))
             {
-                return Ok(false);
+                return Ok(Survey::MUST_COMBINE);
             }
+            let mut seen = 0;
+            while !entries.is_empty() {
+                (lowest, seen) = (Some(take_entry(&mut entries)?.0), seen + 1);
+            }
+            are_whole &= seen == head.held();
         }
+        let form = if order == Order::Ranked { Form::Ranked } else { Form::Appended };
+        Ok(Survey { end_to_end: Some(form), are_whole })
     }
-    Ok(true)
+}
+
+#[inline]
+fn first_of(mut entries: &[u8]) -> &[u8] {
+    take_entry(&mut entries).map_or(&[], |(entry, _)| entry)
 }
 
 /// The entries of the combined fragment, as it would hold them.
@@ -258,7 +278,9 @@ fn advance_greatest(fragments: &mut Vec<Fragment>, reader: &Reader) -> Result<()
     if greatest.advance(reader)? {
         let is_above = |other: &&Fragment| compare_entries(other.entry(), greatest.entry()).is_gt();
         let place = others.len() - others.iter().rev().take_while(is_above).count();
-        fragments[place..].rotate_right(1);
+        if place < others.len() {
+            fragments[place..].rotate_right(1);
+        }
     } else {
         fragments.pop();
     }

@@ -13,6 +13,8 @@
 pub mod combine;
 mod read;
 
+use std::cmp::Ordering;
+
 use hence_causal::Stamp;
 use hence_lattice::Order;
 use hence_lattice::feed::{Append, compare};
@@ -20,7 +22,6 @@ pub use read::{Memo, read};
 use smallvec::SmallVec;
 
 use self::combine::{Combined, Entry, Logged, Plan};
-use super::Delta;
 use crate::engine::pack::{MAX_NUMBER, Packed, put_chunk, put_number};
 use crate::engine::{Cell, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, Sink};
 
@@ -92,6 +93,7 @@ impl Head {
     }
 
     /// What these appends do, with one more after them.
+    #[inline]
     fn then(self, Append { keep, order, .. }: Append) -> Head {
         let growth = Growth { count: keep.min(1), limit: keep.min(MAX_NUMBER) };
         let is_first = self.growth.count == 0;
@@ -122,12 +124,16 @@ impl Head {
             Form::Sorted => Some(1),
             Form::Log(appends) => Some(2 + appends),
         };
-        let numbers =
-            form.into_iter().flat_map(|form| [1, 0, form]).chain([self.growth.count, self.growth.limit]);
-        numbers.for_each(|number| put_number(out, number));
+        if let Some(form) = form {
+            out.extend_from_slice(&[1, 0]);
+            put_number(out, form);
+        }
+        put_number(out, self.growth.count);
+        put_number(out, self.growth.limit);
     }
 
     /// Splits a head's row into the head and its entries.
+    #[inline]
     pub fn unpack(cell: Cell<'_>) -> Result<(Head, &[u8])> {
         let Cell::Inline(row) = cell else { return Err(Fault::Malformed) };
         let mut packed = Packed(row);
@@ -144,10 +150,10 @@ impl Head {
     }
 }
 
-fn logged(Delta { op, origin }: Delta) -> Option<Logged> {
-    let (Append { entry, keep, order }, mut bytes) = (op.as_append()?, Vec::new());
-    put_entry(&mut bytes, origin.stamp, entry.as_bytes());
-    Some((Entry(bytes.into()), keep.min(MAX_NUMBER), order))
+fn logged((stamp, Append { entry, keep, order }): (Stamp, Append)) -> Logged {
+    let mut bytes = Vec::new();
+    put_entry(&mut bytes, stamp, entry.as_bytes());
+    (Entry(bytes.into()), keep.min(MAX_NUMBER), order)
 }
 
 /// Appends the bytes of an entry.
@@ -206,6 +212,18 @@ impl FragmentWriter {
         if self.buffer.len() >= CHUNK_BYTES { self.flush(sink) } else { Ok(()) }
     }
 
+    /// Does as [`FragmentWriter::push`] does, with an entry that has yet to be packed.
+    #[inline]
+    fn push_new(&mut self, stamp: Stamp, json: &[u8], sink: &mut Sink) -> Result<()> {
+        let start = self.buffer.len();
+        put_entry(&mut self.buffer, stamp, json);
+        if self.buffer.len() - start >= CHUNK_BYTES {
+            let entry = self.buffer.split_off(start);
+            return self.push_alone(Cell::Inline(&entry), sink);
+        }
+        if self.buffer.len() >= CHUNK_BYTES { self.flush(sink) } else { Ok(()) }
+    }
+
     /// Takes entries off the front of some, and adds them, until none is `left` to add. Those of a row are copied together.
     #[inline]
     pub fn push_from(&mut self, entries: &mut &[u8], left: &mut u64, sink: &mut Sink) -> Result<()> {
@@ -221,6 +239,16 @@ impl FragmentWriter {
             }
         }
         self.buffer.extend_from_slice(&uncopied[..uncopied.len() - entries.len()]);
+        Ok(())
+    }
+
+    /// Adds some entries. It looks for where each ends only if a row may end among them.
+    #[inline]
+    pub fn push_all(&mut self, mut entries: &[u8], sink: &mut Sink) -> Result<()> {
+        if self.buffer.len() + entries.len() >= CHUNK_BYTES {
+            return self.push_from(&mut entries, &mut { u64::MAX }, sink);
+        }
+        self.buffer.extend_from_slice(entries);
         Ok(())
     }
 
@@ -244,28 +272,39 @@ impl FragmentWriter {
     }
 }
 
+/// Entries mostly come in about their order, and then each takes a comparison or two.
+#[inline]
+fn sort_nearly_sorted<T>(items: &mut [T], compare: impl Fn(&T, &T) -> Ordering) {
+    let mut swaps_left = 4 * items.len();
+    for mut at in 1..items.len() {
+        while at > 0 && compare(&items[at - 1], &items[at]).is_gt() {
+            let Some(left) = swaps_left.checked_sub(1) else { return items.sort_by(compare) };
+            items.swap(at - 1, at);
+            (at, swaps_left) = (at - 1, left);
+        }
+    }
+}
+
 /// Folds one feed after another.
 #[derive(Default)]
 pub struct Folder {
     writer: FragmentWriter,
-    entry: Vec<u8>,
 }
 
 impl Folder {
-    /// Writes the fragment for a key's deltas, which are in order of stamp.
+    /// Writes the fragment for a key's appends, which are in order of stamp.
     pub fn fold<'a>(
         &mut self,
         head: RowKey,
-        deltas: impl DoubleEndedIterator<Item = Delta<'a>> + Clone,
+        appends: impl DoubleEndedIterator<Item = (Stamp, Append<'a>)> + Clone,
         sink: &mut Sink,
     ) -> Result<()> {
-        let appends = deltas.clone().filter_map(|it| Some((it.origin.stamp, it.op.as_append()?)));
         let all = appends.clone().fold(Head::NONE, |all, (_, append)| all.then(append));
         if let Form::Log(_) = all.form {
             let mut plan = Plan::NONE;
             plan.add_older(all);
             plan.is_final |= head.resets;
-            let mut combined = Combined::of_log(plan, deltas.rev().filter_map(logged).collect());
+            let mut combined = Combined::of_log(plan, appends.rev().map(logged).collect());
             self.writer.begin(head, combined.head);
             let no_rows = Reader::new(Rows::default(), Mode::Scan);
             while let Some(entry) = combined.next(&no_rows)? {
@@ -275,14 +314,14 @@ impl Folder {
         }
         self.writer.begin(head, Head::new(all.growth, all.form, head.resets));
         let mut top =
-            SmallVec::<[_; 8]>::from_iter(appends.rev().map(|(stamp, it)| (stamp, it.entry.as_bytes())));
+            SmallVec::<[_; 32]>::from_iter(appends.rev().map(|(stamp, it)| (stamp, it.entry.as_bytes())));
         if all.form == Form::Ranked {
-            top.sort_by(|a, b| compare(b.1, a.1).then_with(|| b.0.0.to_le_bytes().cmp(&a.0.0.to_le_bytes())));
+            sort_nearly_sorted(&mut top, |a, b| {
+                compare(b.1, a.1).then_with(|| b.0.0.to_le_bytes().cmp(&a.0.0.to_le_bytes()))
+            });
         }
         for (stamp, json) in top.into_iter().take(all.growth.count as usize) {
-            self.entry.clear();
-            put_entry(&mut self.entry, stamp, json);
-            self.writer.push(&self.entry, sink)?;
+            self.writer.push_new(stamp, json, sink)?;
         }
         self.writer.flush(sink)
     }

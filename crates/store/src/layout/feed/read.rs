@@ -14,23 +14,36 @@ use crate::layout::Delta;
 pub struct Memo {
     /// After each append: what all do up to there.
     heads: Vec<Head>,
-    /// The places of the first few appends, from the least entry to the greatest.
+    /// The places of some of the first `seen` appends, from the least entry to the greatest. One is left out only if
+    /// `width` earlier ones are above it, and so no read of that width can show it at any snapshot.
     ranked: Vec<usize>,
+    seen: usize,
+    width: usize,
 }
 
-/// So many appends are put in their places one by one. More are sorted together.
+/// Appends are put in their places one by one, unless there are more than a few and each may move very many others.
 const FEW: usize = 16;
+const MAX_MOVED: usize = 4096;
 
 impl Memo {
-    fn rank<'a>(&mut self, count: usize, entry: impl Fn(usize) -> &'a [u8]) {
-        let new = self.ranked.len()..count;
-        if new.len() > FEW {
+    fn rank<'a>(&mut self, count: usize, width: usize, entry: impl Fn(usize) -> &'a [u8]) {
+        if width > self.width {
+            (self.ranked, self.seen, self.width) = (Vec::new(), 0, width.next_power_of_two());
+        }
+        let new = self.seen..count;
+        self.seen = self.seen.max(count);
+        if new.len() > FEW && self.width > MAX_MOVED {
             self.ranked.extend(new);
             return self.ranked.sort_by(|&a, &b| compare(entry(a), entry(b)));
         }
         for at in new {
-            let place = self.ranked.partition_point(|&it| compare(entry(it), entry(at)).is_le());
-            self.ranked.insert(place, at);
+            let (own, start) = (entry(at), self.ranked.len().saturating_sub(self.width));
+            let (top, is_below) = (&self.ranked[start..], |&it: &usize| compare(entry(it), own).is_le());
+            if top.last().is_none_or(is_below) {
+                self.ranked.push(at);
+            } else if top.len() < self.width || is_below(&top[0]) {
+                self.ranked.insert(start + top.partition_point(is_below), at);
+            }
         }
     }
 }
@@ -70,12 +83,12 @@ pub fn read<'a, E: From<Fault>>(
     let (mut recent, mut stored) = match plan.order_if_uniform() {
         Some(Order::Appended) => (Vec::new(), Combined::of(stored, fragments, reader)?),
         Some(Order::Ranked) => {
-            memo.rank(count, |at| append(at).entry.as_bytes());
+            memo.rank(count, wanted, |at| append(at).entry.as_bytes());
             let greatest = memo.ranked.iter().rev().filter(|&&at| at < count).take(wanted);
             (greatest.map(|&at| append(at).entry).collect(), Combined::of(stored, fragments, reader)?)
         }
         None => {
-            let mut log = Vec::from_iter((0..count).rev().filter_map(|at| logged(delta(at))));
+            let mut log = Vec::from_iter((0..count).rev().filter_map(|at| delta(at).as_append()).map(logged));
             log.extend(log_of(fragments, reader)?);
             (Vec::new(), Combined::of_log(plan, log))
         }
@@ -125,4 +138,40 @@ pub fn read<'a, E: From<Fault>>(
         top.iter().try_for_each(|entry| spend(entry.len()))?;
     }
     Ok(Feed::new(size, width, shows, &top))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use hence_simnet::Random;
+
+    use super::*;
+
+    #[test]
+    fn the_top_of_a_busy_feed_takes_a_few_steps_for_each_append_and_is_right_at_any_snapshot() {
+        for spread in [0, 30, 1_000_000] {
+            let (mut random, mut memo, steps) = (Random::new(1), Memo::default(), Cell::new(0));
+            let scores = Vec::from_iter((0..20_000).map(|at| at + random.below(spread + 1)));
+            let entries = Vec::from_iter(scores.iter().map(usize::to_string));
+            let mut check = |count: usize, width: usize| {
+                memo.rank(count, width, |at| {
+                    steps.set(steps.get() + 1);
+                    entries[at].as_bytes()
+                });
+                let mut expected = scores[..count].to_vec();
+                expected.sort_unstable();
+                let top = memo.ranked.iter().rev().filter(|&&at| at < count).map(|&at| scores[at]);
+                assert!(top.take(width).eq(expected.into_iter().rev().take(width)));
+            };
+            for count in (500..=scores.len()).step_by(500) {
+                check(count, 20);
+                check(count / 3, 32);
+            }
+            assert!(steps.get() < 10 * scores.len(), "{} steps", steps.get());
+            [(7000, 33), (20_000, 5000), (10, 5), (19_000, 8000)]
+                .into_iter()
+                .for_each(|it| check(it.0, it.1));
+        }
+    }
 }
