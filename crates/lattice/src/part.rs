@@ -82,15 +82,16 @@ impl<'a> Items<'a> {
     }
 
     /// Reads what [`Items::push_number`] wrote, from a source of bytes.
-    #[inline]
+    #[inline(always)]
     pub fn read_number(mut next: impl FnMut() -> Option<u8>) -> Option<u64> {
-        let mut number = 0;
-        for shift in (0..u64::BITS).step_by(6) {
+        let (mut number, mut shift) = (0, 0);
+        while shift < u64::BITS {
             let byte = next()?;
             number |= u64::from(byte & (MORE - 1)) << shift;
             if byte & MORE == 0 {
                 return Some(number);
             }
+            shift += 6;
         }
         None
     }

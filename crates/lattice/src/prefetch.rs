@@ -18,6 +18,10 @@ pub fn prefetch_whole<T: ?Sized>(value: &T) {
 #[inline]
 fn prefetch_first<T: ?Sized>(value: &T, bytes: usize) {
     let start = std::ptr::from_ref(value).cast::<i8>();
+    // Only prefetches that are few instructions apart overlap their walks of the page tables.
+    if size_of_val(value) <= align_of_val(value).min(LINE) && size_of_val(value) > 0 {
+        return line(start);
+    }
     let skew = start.addr() % LINE;
     for offset in (0..skew + size_of_val(value).min(bytes)).step_by(LINE) {
         line(start.wrapping_sub(skew).wrapping_add(offset));

@@ -39,7 +39,7 @@ pub fn field<'a>(object: &'a str, name: &str) -> Option<&'a str> {
     if bytes.first() != Some(&b'{') {
         return None;
     }
-    let start = search(bytes, name).or_else(|| walk(bytes, name))? + name.len() + 3;
+    let start = search(bytes, name).unwrap_or_else(|| walk(bytes, name))? + name.len() + 3;
     object.get(start..end_of_value(bytes, start))
 }
 
@@ -50,31 +50,32 @@ fn has_key(object: &[u8], at: usize, name: &[u8]) -> bool {
     rest.is_some_and(|rest| rest.starts_with(b"\":"))
 }
 
-/// Where a field begins, found with no regard to strings and so 16 bytes at a time. It gives up at any inner `{`.
+/// Where a field begins, if anywhere, found with no regard to strings and so 16 bytes at a time. It gives up if it finds what
+/// may be that field after an inner `{`.
 ///
 /// A quote after a comma is not escaped, so it begins or ends a string, and only punctuation follows one that ends.
 /// Before the first inner object, `,"name":` can therefore be nothing but this object's key.
 #[inline]
-fn search(object: &[u8], name: &[u8]) -> Option<usize> {
+fn search(object: &[u8], name: &[u8]) -> Option<Option<usize>> {
     let initial = *name.first().filter(|byte| !matches!(byte, b',' | b':' | b']' | b'}'))?;
     let colon = name.len() + 2;
     let last = object.len().checked_sub(colon + 16).filter(|&last| last > 0)?;
     let is = |at: usize, byte| chunk_at(object, at).simd_eq(u8x16::splat(byte));
-    let mut at = 1;
+    let (mut at, mut may_be_inside) = (1, false);
     loop {
         let mut found =
             (is(at, b'{') | is(at, b'"') & is(at + 1, initial) & is(at + colon, b':')).to_bitmask();
         while found != 0 {
             let at = at + found.trailing_zeros() as usize;
             if object[at] == b'{' {
-                return None;
+                may_be_inside = true;
             } else if (at == 1 || object[at - 1] == b',') && has_key(object, at, name) {
-                return Some(at);
+                return (!may_be_inside).then_some(Some(at));
             }
             found &= found - 1;
         }
         if at == last {
-            return None;
+            return Some(None);
         }
         at = last.min(at + 16);
     }

@@ -143,7 +143,7 @@ pub struct Frozen {
 impl Vm {
     #[inline]
     pub fn string(&self, text: &str) -> Attempt<Js> {
-        if text.is_ascii() {
+        if super::value::is_ascii(text.as_bytes()) {
             return self.ascii(text);
         }
         self.own(unsafe { sys::JS_NewStringLen(self.context, text.as_ptr().cast(), text.len() as _) })

@@ -43,6 +43,24 @@ pub enum Type {
     Other,
 }
 
+/// The standard library's goes a byte at a time through text as short as an id.
+#[inline]
+pub(super) fn is_ascii(bytes: &[u8]) -> bool {
+    match (
+        bytes.len(),
+        bytes.first_chunk().zip(bytes.last_chunk()),
+        bytes.first_chunk().zip(bytes.last_chunk()),
+    ) {
+        (..=32, Some((first, last)), _) => {
+            (u128::from_ne_bytes(*first) | u128::from_ne_bytes(*last)) & u128::from_ne_bytes([0x80; 16]) == 0
+        }
+        (..=8, _, Some((first, last))) => {
+            (u32::from_ne_bytes(*first) | u32::from_ne_bytes(*last)) & 0x8080_8080 == 0
+        }
+        _ => bytes.is_ascii(),
+    }
+}
+
 impl<'a> Ref<'a> {
     pub const UNDEFINED: Ref<'static> =
         Ref { payload: ptr::null_mut(), tag: sys::JS_TAG_UNDEFINED as i64, owner: PhantomData };
@@ -94,7 +112,7 @@ impl<'a> Ref<'a> {
     pub fn as_ascii(self) -> Option<&'a str> {
         match self.characters()? {
             // SAFETY: ASCII is UTF-8.
-            Characters::Latin1(bytes) if bytes.is_ascii() => Some(unsafe { str::from_utf8_unchecked(bytes) }),
+            Characters::Latin1(bytes) if is_ascii(bytes) => Some(unsafe { str::from_utf8_unchecked(bytes) }),
             _ => None,
         }
     }
@@ -203,6 +221,17 @@ impl Drop for Js {
                     _ => sys::JS_FreeValue(self.context(), self.get().raw()),
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_byte_that_is_not_ascii_is_seen_anywhere() {
+        for length in 0..40 {
+            let with = |place| Vec::from_iter((0..length).map(|at| if at == place { 0x80 } else { 0x7f }));
+            assert!((0..=length).all(|place| super::is_ascii(&with(place)) == (place == length)));
         }
     }
 }
