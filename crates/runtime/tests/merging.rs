@@ -82,7 +82,34 @@ fn check<T: Ord + Clone>(
     }
 }
 
+fn ordered(feeds: &Value) -> App {
+    let mut app = App::new(&APP.replace("feed('long')", "feed('long', { ordered: true, keep: 100 })"));
+    assert_eq!(app.call("fill", &feeds.to_string()), "null");
+    app
+}
+
+#[test]
+fn a_feed_is_read_once_if_only_its_top_makes_the_cut_and_with_dense_not_at_all_if_that_does_not() {
+    let mut app = ordered(&json!([[1, 45], [2, 55], [3, 4], [5, 6], [7, 8], [41, 42]]));
+    for (dense, reads) in [(false, 7), (true, 4)] {
+        app.host.reads = 0;
+        let merged = merge(&mut app, 6, 6, json!({ "with": [60, 50, 40, 30, 20, 10], "dense": dense }));
+        assert_eq!((merged, app.host.reads), (json!([60, 55, 50, 45, 42, 41]), reads));
+    }
+}
+
 proptest! {
+    #[test]
+    fn a_dense_merge_is_as_any_other(
+        feeds in prop::collection::vec(prop::collection::vec("(x{14})?[ab\"é]{0,3}", 0..5), 0..40),
+        given in prop::collection::vec("(x{14})?[abx\"é]{0,3}", 0..12),
+        limit in 0..12usize,
+    ) {
+        let all = BTreeSet::from_iter(feeds.iter().flatten().chain(&given));
+        let merged = merge(&mut ordered(&json!(feeds)), feeds.len(), limit, json!({ "with": given, "dense": true }));
+        prop_assert_eq!(merged, json!(Vec::from_iter(all.iter().rev().take(limit))));
+    }
+
     #[test]
     fn strings_merge_as_they_sort(
         feeds in prop::collection::vec(prop::collection::vec("[ab\"\\\\\n!é😀]{0,3}", 0..8), 0..40),

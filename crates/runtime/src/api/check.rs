@@ -6,11 +6,12 @@
 use std::borrow::Cow;
 
 use hence_lattice::MAX_NAME_BYTES;
+use smallvec::SmallVec;
 
 use super::Native;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, ErrorKind, Js, Key, Ref, Thrown, Type, Vm};
-use crate::report;
+use crate::{BATCH, report};
 
 /// An id, a member or a field.
 #[inline]
@@ -21,6 +22,21 @@ pub(super) fn name<'a>(vm: &Vm, what: &str, value: Ref<'a>) -> Attempt<Cow<'a, s
         None if value.type_of() == Type::String => Err(must_be(vm, ErrorKind::Type, what, "valid Unicode")),
         None => Err(must_be(vm, ErrorKind::Type, what, "a string")),
     }
+}
+
+pub(super) type Ids<'a> = SmallVec<[&'a str; BATCH]>;
+
+/// The ids of an array, if all can be read in place. They last until JavaScript next runs.
+#[inline]
+pub(super) fn plain_ids<'a>(vm: &Vm, ids: Ref<'a>) -> Attempt<Option<Ids<'a>>> {
+    let Some(elements) = ids.elements() else { return Ok(None) };
+    let mut plain = Ids::from_elem("", elements.len());
+    for (id, element) in plain.iter_mut().zip(elements) {
+        vm.check_time()?;
+        let Some(text) = element.as_ascii().filter(|id| id.len() <= MAX_NAME_BYTES) else { return Ok(None) };
+        *id = text;
+    }
+    Ok(Some(plain))
 }
 
 /// Visits each id of an array, as text and as it was given.

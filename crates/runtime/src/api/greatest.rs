@@ -8,7 +8,7 @@ use std::ops::Range;
 use hence_lattice::feed::Lead;
 
 use crate::json::{self, Codec};
-use crate::quickjs::{Attempt, Js, Vm};
+use crate::quickjs::{Attempt, Js, Ref, Vm};
 
 /// The most entries that one may move to take its place.
 const MAX_MOVED: usize = 256;
@@ -80,7 +80,7 @@ impl Rank {
     }
 }
 
-/// A [`Ranked`] whose strings have been copied into [`Greatest::text`].
+/// A [`Ranked`] whose strings have been copied into [`Greatest::text`], unless the caller gave it as a string.
 #[derive(Clone)]
 pub struct Kept {
     prefix: Lead,
@@ -121,7 +121,16 @@ impl Greatest {
     }
 
     #[inline]
+    pub fn is_full(&self) -> bool {
+        self.sorted.len() == self.limit
+    }
+
+    #[inline]
     pub fn ranked(&self, kept: &Kept) -> Ranked<'_> {
+        if let Some(given) = self.strings.get(kept.string as usize) {
+            let text = given.get().as_ascii().expect("it was offered as one");
+            return Ranked { prefix: kept.prefix, text, json: "" };
+        }
         let (text, json) =
             self.text[kept.text.start as usize..kept.json_end as usize].split_at(kept.text.len());
         Ranked { prefix: kept.prefix, text, json }
@@ -132,9 +141,18 @@ impl Greatest {
         self.ranked(kept).json
     }
 
-    #[inline]
+    #[inline(always)]
     fn is_above(&self, kept: &Kept, entry: Ranked) -> bool {
-        kept.prefix > entry.prefix || kept.prefix == entry.prefix && self.ranked(kept) > entry
+        if kept.prefix == entry.prefix {
+            self.is_above_in_full(kept, entry)
+        } else {
+            kept.prefix > entry.prefix
+        }
+    }
+
+    #[cold]
+    fn is_above_in_full(&self, kept: &Kept, entry: Ranked) -> bool {
+        self.ranked(kept) > entry
     }
 
     /// Whether it is above all that a feed may have before `entry`. Entries of one number or string are appended in any order.
@@ -151,8 +169,8 @@ impl Greatest {
     }
 
     /// Takes an entry, with its JavaScript `string` if there is one. `None` if `limit` others are known to be above it.
-    #[inline]
-    pub fn offer(&mut self, vm: &Vm, entry: Ranked, string: Option<Js>) -> Attempt<Option<Kept>> {
+    #[inline(always)]
+    pub fn offer(&mut self, vm: &Vm, entry: Ranked, string: Option<Ref>) -> Attempt<Option<Kept>> {
         vm.check_time()?;
         let place = match self.sorted.last() {
             Some(last) if !self.is_above(last, entry) => {
@@ -168,8 +186,13 @@ impl Greatest {
         {
             return Ok(Some(same.clone()));
         }
-        let kept = self.copy(entry, string);
-        if self.sorted.len() - place <= MAX_MOVED {
+        let kept = match string {
+            Some(string) => self.hold(entry, vm.keep(string)),
+            None => self.copy(entry),
+        };
+        if place == self.sorted.len() {
+            self.sorted.push(kept.clone());
+        } else if self.sorted.len() - place <= MAX_MOVED {
             self.sorted.insert(place, kept.clone());
             self.sorted.truncate(self.limit);
         } else {
@@ -185,16 +208,20 @@ impl Greatest {
     }
 
     #[inline]
-    fn copy(&mut self, Ranked { prefix, text, json }: Ranked, given: Option<Js>) -> Kept {
-        let string = given.as_ref().map_or(u32::MAX, |_| self.strings.len() as u32);
-        self.strings.extend(given);
+    fn hold(&mut self, entry: Ranked, string: Js) -> Kept {
+        self.strings.push(string);
+        Kept { prefix: entry.prefix, text: 0..0, json_end: 0, string: self.strings.len() as u32 - 1 }
+    }
+
+    #[inline]
+    fn copy(&mut self, Ranked { prefix, text, json }: Ranked) -> Kept {
         let start = self.text.len() as u32;
         self.text.push_str(text);
         if !json.is_empty() {
             self.text.push_str(json);
         }
         let json_end = self.text.len().try_into().expect("no call may hold so much");
-        Kept { prefix, text: start..start + text.len() as u32, json_end, string }
+        Kept { prefix, text: start..start + text.len() as u32, json_end, string: u32::MAX }
     }
 
     #[inline]
@@ -222,14 +249,14 @@ impl Greatest {
         self.sorted = all;
     }
 
-    pub fn leads(&self) -> impl Iterator<Item = Lead> {
+    pub fn leads(&self) -> impl ExactSizeIterator<Item = Lead> {
         self.sorted.iter().map(|it| it.prefix)
     }
 
     /// The lowest of the greatest, if there are `limit` of them.
     pub fn lowest(&mut self) -> Option<Kept> {
         self.sort();
-        self.sorted.last().filter(|_| self.sorted.len() == self.limit).cloned()
+        self.sorted.last().filter(|_| self.is_full()).cloned()
     }
 
     /// An array of them, greatest first. The call is refunded.

@@ -115,13 +115,7 @@ fn wait(engine: &Engine, with: impl FnOnce(Pending) -> Waiting) -> Attempt<Js> {
 fn ask_many(engine: &Engine, question: &Question, ids: Ref, missing: &mut Missing) -> Attempt<Js> {
     let vm = &engine.vm;
     let mut answers = vm.array();
-    let elements = ids.elements();
-    let plain = elements.and_then(|ids| {
-        let plain = ids.iter().map(|id| id.as_ascii().filter(|id| id.len() <= hence_lattice::MAX_NAME_BYTES));
-        let checked = plain.map(|id| id.map(|id| vm.check_time().map(|()| id)));
-        checked.collect::<Option<Attempt<SmallVec<[&str; BATCH]>>>>()
-    });
-    let Some((plain, elements)) = plain.transpose()?.zip(elements) else {
+    let Some((plain, elements)) = check::plain_ids(vm, ids)?.zip(ids.elements()) else {
         check::for_each_id(vm, ids, |id, given| {
             let trace = engine.memo.next_key().and_then(Trace::new);
             engine.memo.depend_on(vm, question.family, id)?;
