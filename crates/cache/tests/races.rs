@@ -105,7 +105,7 @@ proptest! {
                 handles.extend(found.map(|handle| (k, (handle, snapshot))));
             }
             for (&k, &(handle, snapshot)) in &handles {
-                prop_assert!(!reader.is_current(handle, Time(frontier)) || truth(k, snapshot) == truth(k, frontier));
+                prop_assert!(!reader.are_current([handle], Time(frontier)) || truth(k, snapshot) == truth(k, frontier));
             }
         }
     }

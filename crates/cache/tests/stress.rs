@@ -59,7 +59,7 @@ fn reader() {
             let snapshot = (reader.frontier().0 + 1).saturating_sub(fastrand::u64(..4));
             let name = (key.tag(), key.family, key.id.as_str());
             let (row_handle, then) = &mut row_handles[k as usize];
-            if snapshot >= *then && reader.is_current(*row_handle, Time(snapshot)) {
+            if snapshot >= *then && reader.are_current([*row_handle], Time(snapshot)) {
                 assert_eq!(changed_at(k, snapshot), changed_at(k, *then), "key {k} changed under a bookmark");
             } else if let Some(found) = reader.find_unchanged(name, Time(snapshot), Time(snapshot)) {
                 (*row_handle, *then) = (found, snapshot);

@@ -162,7 +162,7 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn check_handles(&self, cache: &Reader, snapshot: Time) -> Verdict {
         let holds = match self.through() < snapshot {
-            true => self.handles.iter().all(|&handle| cache.is_current(handle.into(), snapshot)),
+            true => cache.are_current(self.handles.iter().map(|&handle| handle.into()), snapshot),
             false => self.head.since <= snapshot.0,
         };
         if holds { Verdict::Holds } else { Verdict::InDoubt }
@@ -240,5 +240,5 @@ impl<'a> Entry<'a> {
 /// Whether its handle alone shows that a key is the same in `snapshot`.
 #[inline]
 fn is_settled(head: &Head, handle: PackedHandle, cache: &Reader, snapshot: Time) -> bool {
-    head.through < snapshot.0 && cache.is_current(handle.into(), snapshot)
+    head.through < snapshot.0 && cache.are_current([handle.into()], snapshot)
 }

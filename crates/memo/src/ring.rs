@@ -8,12 +8,9 @@
 //! Finding a record takes two trips to memory, and both can be started ahead. The index grows by linear hashing, a bucket
 //! at a time, so that it stays as dense as the log. A record that is used shortly before the log's head reaches it is appended again.
 
-use std::hash::Hasher;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use foldhash::SharedSeed;
-use foldhash::quality::FoldHasher;
 use hence_cache::{HUGE_PAGE, Region};
 use hence_causal::rules;
 
@@ -25,15 +22,48 @@ const INDEX_SHARE: usize = 16;
 const RECORDS_A_BUCKET: usize = 2;
 /// A smaller log is left on small pages, so that an app with little to keep takes little.
 const MIN_HUGE_BYTES: usize = HUGE_PAGE;
+/// It spreads the bits of what it multiplies.
+const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 // The memory's first line has these words, and the index follows it.
 const HEAD: usize = 0;
 const APPENDS: usize = 1;
 
-/// A record's first words are its checksum and its length in words. The rest is its owner's.
+/// A record is whole lines. Its first words are its checksum and its length. The rest is its owner's.
 pub const HEADER_WORDS: usize = 2;
 
 type Line = [AtomicU64; LINE_WORDS];
+pub type CopiedLine = [u64; LINE_WORDS];
+
+/// The checksum of a record's lines so far, in four lanes, as in [wyhash](https://github.com/wangyi-fudan/wyhash). A library's would
+/// be a second pass over each copy, with branches that a record's length makes hard to predict.
+///
+/// Users choose much of a record, and a stale slot may lead into the middle of one, so it depends on a secret.
+struct Checksum {
+    lanes: [u64; 4],
+    key: u64,
+}
+
+#[inline(always)]
+fn mix(a: u64, b: u64) -> u64 {
+    let product = u128::from(a) * u128::from(b);
+    (product >> 64) as u64 ^ product as u64
+}
+
+impl Checksum {
+    #[inline(always)]
+    fn add(&mut self, line: &CopiedLine) {
+        for (lane, [a, b]) in self.lanes.iter_mut().zip(line.as_chunks().0) {
+            *lane = mix(a ^ *lane, b ^ self.key);
+        }
+    }
+
+    #[inline(always)]
+    fn finish(self) -> u64 {
+        let [a, b, c, d] = self.lanes;
+        mix(mix(a, b ^ self.key), mix(c, d ^ self.key) ^ self.key)
+    }
+}
 
 /// A line of the log, and the low bits of the number of the head's lap when it was there.
 #[derive(Clone, Copy)]
@@ -97,7 +127,8 @@ pub struct Ring<'a> {
     log: &'a [Line],
     buckets: usize,
     head: Position,
-    secret: SharedSeed,
+    /// Those of the checksum: one for each lane, and its key.
+    secrets: [u64; 5],
 }
 
 impl<'a> Ring<'a> {
@@ -117,7 +148,7 @@ impl<'a> Ring<'a> {
             log,
             buckets,
             head,
-            secret: SharedSeed::from_u64(region.secret()),
+            secrets: [1, 2, 3, 4, 5].map(|it: u64| mix(region.secret() ^ it.wrapping_mul(ODD), !ODD)),
         })
     }
 
@@ -173,27 +204,38 @@ impl<'a> Ring<'a> {
         self.log[slot.position().line()..].iter().take(slot.lines()).map(|line| &line[0])
     }
 
-    /// Of all but the record's first word. Users choose much of a record, and a stale slot may lead into the middle of one, so it
-    /// depends on a secret.
-    #[inline]
-    fn checksum(&self, hash: u64, record: &[u64]) -> u64 {
-        let mut hasher = FoldHasher::with_seed(hash, &self.secret);
-        hasher.write(bytemuck::cast_slice(&record[1..]));
-        hasher.finish()
+    /// Begins that of a record, whose first word counts as zero.
+    #[inline(always)]
+    fn checksum(&self, hash: u64, &(mut first): &CopiedLine) -> Checksum {
+        let [lanes @ .., key] = self.secrets;
+        let mut checksum = Checksum { lanes: lanes.map(|lane| lane ^ hash), key };
+        first[0] = 0;
+        checksum.add(&first);
+        checksum
     }
 
     /// Adds a copy of a slot's record to `copies`, if that is whole and has this hash.
     #[inline]
-    pub fn copy(&self, hash: u64, slot: Slot, copies: &mut Vec<u64>) -> Option<std::ops::Range<usize>> {
-        let words = self.log[slot.position().line()..].as_flattened();
+    pub fn copy(
+        &self,
+        hash: u64,
+        slot: Slot,
+        copies: &mut Vec<CopiedLine>,
+    ) -> Option<std::ops::Range<usize>> {
+        let load = |line: &Line| std::array::from_fn(|at| line[at].load(Relaxed));
+        let lines = &self.log[slot.position().line()..];
+        let first: CopiedLine = load(lines.first()?);
         // A length is kept beside a part of the hash, so that another record's text is seldom taken for a long one.
-        let length = (words.get(1)?.load(Relaxed) ^ hash << 32) as usize;
-        let start = copies.len();
-        copies.extend(
-            words.get(..length).filter(|_| length > HEADER_WORDS)?.iter().map(|word| word.load(Relaxed)),
-        );
+        let rest = lines.get(1..(first[1] ^ hash << 32) as usize)?;
+        let (start, mut checksum) = (copies.len(), self.checksum(hash, &first));
+        copies.push(first);
+        copies.extend(rest.iter().map(|line| {
+            let line = load(line);
+            checksum.add(&line);
+            line
+        }));
         // Rule 632: the record may be half written, or half overwritten.
-        if copies[start] != self.checksum(hash, &copies[start..]) && rules::holds(632) {
+        if first[0] != checksum.finish() && rules::holds(632) {
             copies.truncate(start);
             return None;
         }
@@ -207,19 +249,23 @@ impl<'a> Ring<'a> {
     }
 
     /// Puts a changed copy back where it came from.
-    pub fn write_back(&self, hash: u64, slot: Slot, record: &mut [u64]) {
-        record[1] = record.len() as u64 ^ hash << 32;
-        record[0] = self.checksum(hash, record);
+    pub fn write_back(&self, hash: u64, slot: Slot, record: &mut [CopiedLine]) {
+        record[0][1] = record.len() as u64 ^ hash << 32;
+        let mut checksum = self.checksum(hash, &record[0]);
+        record[1..].iter().for_each(|line| checksum.add(line));
+        record[0][0] = checksum.finish();
         let words = self.log[slot.position().line()..].as_flattened();
         // Lines that are not written stay in other processors' caches.
-        for (word, &new) in words.iter().zip(&*record).filter(|(word, new)| word.load(Relaxed) != **new) {
+        for (word, &new) in
+            words.iter().zip(record.as_flattened()).filter(|(word, new)| word.load(Relaxed) != **new)
+        {
             word.store(new, Relaxed);
         }
     }
 
     /// Adds a record, whose first [`HEADER_WORDS`] are left to the ring, in place of any with this hash.
-    pub fn append(&mut self, hash: u64, record: &mut [u64]) {
-        let lines = record.len().div_ceil(LINE_WORDS);
+    pub fn append(&mut self, hash: u64, record: &mut [CopiedLine]) {
+        let lines = record.len();
         let Some(position) = self.reserve(lines) else { return };
         let slot = Slot::new(hash, lines, position);
         self.write_back(hash, slot, record);
@@ -296,15 +342,20 @@ mod tests {
 
     /// Each word of a record has its key and a version.
     fn put(region: &Region, key: u64, version: u32, words: usize) {
-        Ring::of(region)
-            .unwrap()
-            .append(hash(key), &mut vec![key << 32 | u64::from(version); HEADER_WORDS + words]);
+        Ring::of(region).unwrap().append(
+            hash(key),
+            &mut vec![
+                [key << 32 | u64::from(version); LINE_WORDS];
+                (HEADER_WORDS + words).div_ceil(LINE_WORDS)
+            ],
+        );
     }
 
     fn get(region: &Region, key: u64) -> Option<(Slot, Vec<u64>)> {
         let (ring, mut copy) = (Ring::of(region).unwrap(), Vec::new());
         let slot = ring.find(hash(key))?;
         ring.copy(hash(key), slot, &mut copy)?;
+        let copy = copy.into_flattened();
         assert!(
             copy[HEADER_WORDS..].iter().all(|&word| word >> 32 == key && word == copy[HEADER_WORDS]),
             "it is torn"
@@ -322,7 +373,7 @@ mod tests {
                 match get(region, key).filter(|_| random.u8(..8) > 0) {
                     Some((slot, mut copy)) => {
                         copy.fill(key << 32 | u64::from(version));
-                        Ring::of(region).unwrap().write_back(hash(key), slot, &mut copy);
+                        Ring::of(region).unwrap().write_back(hash(key), slot, copy.as_chunks_mut().0);
                         found += 1;
                     }
                     None => put(region, key, version, random.usize(1..100)),
@@ -346,6 +397,28 @@ mod tests {
             put(region, key, version, random.usize(1..100));
             assert!(get(region, key).is_some_and(|(_, copy)| copy[HEADER_WORDS] as u32 == version));
         }
+    }
+
+    #[test]
+    fn rule_632_a_record_is_lost_with_any_one_bit_or_if_two_of_its_words_or_lines_change_places() {
+        let region = &region(16 << 10);
+        let mut record: Vec<CopiedLine> =
+            (0..4).map(|line| std::array::from_fn(|at| 8 * line + at as u64)).collect();
+        let mut ring = Ring::of(region).unwrap();
+        ring.append(hash(1), &mut record);
+        let slot = ring.find(hash(1)).unwrap();
+        let is_taken = |change: &dyn Fn(&mut [u64])| {
+            let mut changed = record.clone().into_flattened();
+            change(&mut changed);
+            let words = ring.log[slot.position().line()..].as_flattened();
+            words.iter().zip(changed).for_each(|(word, new)| word.store(new, Relaxed));
+            ring.copy(hash(1), slot, &mut Vec::new()).is_some()
+        };
+        for at in 0..32 {
+            assert!((0..64).all(|bit| !is_taken(&|words| words[at] ^= 1 << bit)));
+            assert!((0..at).all(|other| !is_taken(&|words| words.swap(at, other))));
+        }
+        assert!(!is_taken(&|words| words[16..].rotate_left(LINE_WORDS)) && is_taken(&|_| {}));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hence_cache::{Name, Reader, Region, RowHandle};
+use hence_cache::{IndexLine, Name, Reader, Region};
 use hence_causal::{Time, rules};
 use hence_lattice::{Family, Tag};
 use hence_wire::map::CodeId;
@@ -11,17 +11,17 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Memo;
 use crate::entry::{Entry, Verdict};
-use crate::ring::{HEADER_WORDS, Ring, Slot};
+use crate::ring::{CopiedLine, HEADER_WORDS, Ring, Slot};
 
 /// No one result may take more than this part of the table.
 const LARGEST_SHARE: usize = 16;
 
-/// Results are copied out and checked together until they have this many words.
-const MAX_COPIED_WORDS: usize = 4 << 10;
+/// Results are copied out and checked together until they have this many lines.
+const MAX_COPIED_LINES: usize = 512;
 
 /// So many records are on their way while one is copied. A processor loads about two dozen lines at once, and does nothing
 /// else while it waits to begin more.
-const RECORDS_AHEAD: usize = 2;
+const RECORDS_AHEAD: usize = 4;
 
 type Batch<T> = SmallVec<[T; 32]>;
 
@@ -50,7 +50,9 @@ impl Visible<'_> {
 /// One thread's means of using the table, which is in the cache's [`Region`] and so outlives any executor.
 #[derive(Default)]
 pub struct Memos {
-    copies: Vec<u64>,
+    copies: Vec<CopiedLine>,
+    /// The lines of the cache's index that a batch's checks will look at.
+    index_lines: Vec<IndexLine>,
 }
 
 /// What has become of a result that was offered.
@@ -69,7 +71,7 @@ struct Copied {
     /// Its argument's place.
     at: usize,
     slot: Slot,
-    words: Range<usize>,
+    lines: Range<usize>,
     verdict: Verdict,
 }
 
@@ -86,8 +88,13 @@ fn versioned((code, place): Function) -> Function {
 }
 
 #[inline]
-fn entry_in(record: &mut [u64]) -> Entry<'_> {
-    Entry::of(bytemuck::cast_slice_mut(&mut record[HEADER_WORDS..]))
+fn entry_in(record: &mut [CopiedLine]) -> Entry<'_> {
+    Entry::of(after_header(record))
+}
+
+#[inline]
+fn after_header(record: &mut [CopiedLine]) -> &mut [u8] {
+    bytemuck::cast_slice_mut(&mut record.as_flattened_mut()[HEADER_WORDS..])
 }
 
 impl Memos {
@@ -120,25 +127,31 @@ impl Memos {
 
         let mut rest = slots.iter().enumerate().filter_map(|(at, slot)| Some((at, (*slot)?))).peekable();
         while rest.peek().is_some() {
-            let (mut batch, mut handles) = (Batch::new(), SmallVec::<[RowHandle; 128]>::new());
-            while let Some((at, slot)) = rest.next_if(|_| self.copies.len() < MAX_COPIED_WORDS) {
+            let mut batch = Batch::new();
+            while let Some((at, slot)) = rest.next_if(|_| self.copies.len() < MAX_COPIED_LINES) {
                 ahead.next().into_iter().for_each(|slot| ring.prefetch_rest(slot));
-                let Some(words) = ring.copy(hashes[at], slot, &mut self.copies) else { continue };
-                let entry = entry_in(&mut self.copies[words.clone()]);
+                let Some(lines) = ring.copy(hashes[at], slot, &mut self.copies) else { continue };
+                let entry = entry_in(&mut self.copies[lines.clone()]);
                 if entry.is(function, arguments[at]) {
-                    entry.handles_to_check(snapshot).for_each(|handle| handles.push(handle));
-                    batch.push(Copied { at, slot, words, verdict: Verdict::Holds });
+                    for line in entry.handles_to_check(snapshot).map(|handle| handle.index_line()) {
+                        // Keys with one id mostly share a line.
+                        if self.index_lines.last() != Some(&line) {
+                            self.index_lines.push(line);
+                        }
+                    }
+                    batch.push(Copied { at, slot, lines, verdict: Verdict::Holds });
                 }
             }
-            cache.prefetch_row_handles(&handles);
+            cache.prefetch_index_lines(&self.index_lines);
+            self.index_lines.clear();
             // Rule 35: in any other snapshot, a result holds only if all that it read is the same there.
             if rules::holds(35) {
                 self.check(&mut batch, cache, snapshot);
             }
-            for &Copied { at, slot, ref words, verdict } in
+            for &Copied { at, slot, ref lines, verdict } in
                 batch.iter().filter(|it| it.verdict != Verdict::InDoubt)
             {
-                let record = &mut self.copies[words.clone()];
+                let record = &mut self.copies[lines.clone()];
                 if ring.is_old(slot) {
                     ring.append(hashes[at], record);
                 } else if verdict == Verdict::Renewed {
@@ -163,7 +176,7 @@ impl Memos {
     fn check(&mut self, batch: &mut [Copied], cache: &Reader, snapshot: Time) {
         let mut tags = Batch::new();
         for copied in &mut *batch {
-            let entry = entry_in(&mut self.copies[copied.words.clone()]);
+            let entry = entry_in(&mut self.copies[copied.lines.clone()]);
             copied.verdict = entry.check_handles(cache, snapshot);
             if copied.verdict == Verdict::InDoubt {
                 tags.extend(entry.tags_in_doubt(cache, snapshot));
@@ -171,7 +184,7 @@ impl Memos {
         }
         cache.prefetch_heads(&tags);
         for copied in batch.iter_mut().filter(|it| it.verdict == Verdict::InDoubt) {
-            let mut entry = entry_in(&mut self.copies[copied.words.clone()]);
+            let mut entry = entry_in(&mut self.copies[copied.lines.clone()]);
             // Requests move on to newer snapshots, so what has been found for an older one is not kept.
             let verdict = if entry.through() < snapshot { Verdict::Renewed } else { Verdict::Holds };
             copied.verdict = entry.verify(cache, snapshot).map_or(Verdict::InDoubt, |()| verdict);
@@ -180,7 +193,7 @@ impl Memos {
 
     fn clear_copies(&mut self) {
         self.copies.clear();
-        self.copies.shrink_to(4 * MAX_COPIED_WORDS);
+        self.copies.shrink_to(4 * MAX_COPIED_LINES);
     }
 
     /// Keeps a result that was computed on `state` from its inputs alone.
@@ -198,15 +211,11 @@ impl Memos {
         let hash = hash(region, function, memo.argument);
         let held = ring.find(hash).and_then(|slot| ring.copy(hash, slot, &mut self.copies));
         // Requests move on to newer snapshots, so a result for an older one is of less use.
-        let is_newest = held.is_none_or(|words| entry_in(&mut self.copies[words]).through() <= snapshot);
+        let is_newest = held.is_none_or(|lines| entry_in(&mut self.copies[lines]).through() <= snapshot);
         if is_newest {
-            self.copies.resize(HEADER_WORDS + size.div_ceil(8), 0);
-            Entry::write(
-                bytemuck::cast_slice_mut(&mut self.copies[HEADER_WORDS..]),
-                function,
-                memo,
-                snapshot,
-            );
+            self.copies
+                .resize((8 * HEADER_WORDS + size).div_ceil(size_of::<CopiedLine>()), CopiedLine::default());
+            Entry::write(after_header(&mut self.copies), function, memo, snapshot);
             ring.append(hash, &mut self.copies);
         }
         self.clear_copies();
