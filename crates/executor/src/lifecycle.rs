@@ -44,6 +44,7 @@ impl Executor {
     pub(crate) fn admit_waiting(&mut self, io: &mut dyn Io) {
         let mut waiting = std::mem::take(&mut self.admission.waiting);
         let now = io.now();
+        self.admission.prefetch_named_ids(&self.work);
         waiting.retain(|&id| {
             let Some(job) = self.work.jobs.get(&id) else { return false };
             let (waited, code) = (now.since(job.since), job.scope.code);
@@ -188,7 +189,7 @@ impl Executor {
         if job.restarts.has_been_late() && job.run.terms.next_lead.is_zero() {
             job.note_length_of_run(io.now());
         }
-        let is_early = job.is_early(io.now());
+        let is_early = !job.run.lead.is_zero() && job.is_early(io.now());
         self.early.extend(is_early.then_some(id));
         let is_right = if is_early { None } else { self.work.has_guessed_right(id, &writes) };
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
