@@ -42,6 +42,8 @@ const STRETCHES: [Stretch; 3] = [
 ];
 /// A stretch is kept down to this share of its thresholds, since it makes the cores less busy.
 const HYSTERESIS: f32 = 0.9;
+/// From this busy share of the cores, each wake-up and packet delays other work, and answers are worth holding back.
+const CONTENDED: f32 = 0.6;
 const READ_CORES_EVERY: Duration = Duration::from_millis(500);
 
 pub(crate) struct Coalescing {
@@ -87,9 +89,9 @@ impl Coalescing {
         self.next_look
     }
 
-    /// Whether the window is at its longest, because the machine is short of CPU.
+    /// Whether the window is stretched on a machine whose cores are contended.
     pub fn is_saving_cpu(&self) -> bool {
-        self.stretch == STRETCHES[0].times
+        self.stretch > 1 && self.cores.busy >= CONTENDED
     }
 
     /// Notes that a look has found this many requests.
@@ -126,6 +128,18 @@ mod tests {
             coalescing.next_look().since(now).as_micros()
         };
         assert_eq!([delay_after(&[1]), delay_after(&[1, 2, 1]), delay_after(&[1, 0, 1])], [0, 300, 0]);
+    }
+
+    #[test]
+    fn cpu_is_saved_only_where_batches_are_large_and_cores_contended() {
+        let is_saving_at = |(found, busy)| {
+            let mut coalescing = Coalescing::new(Duration::from_millis(1));
+            coalescing.cores = Cores { busy, next_reading: Moment::NEVER, ..Cores::default() };
+            (0..500).for_each(|_| coalescing.looked(found * coalescing.stretch as usize, Moment(0)));
+            coalescing.is_saving_cpu()
+        };
+        let loads = [(50, 0.5), (2, 0.9), (4, 0.7), (4, 0.9)];
+        assert_eq!(loads.map(is_saving_at), [false, false, true, true]);
     }
 
     #[test]
