@@ -49,9 +49,7 @@ impl SortedWriter {
 }
 
 fn push_number(payload: &mut Vec<u8>, number: u64) {
-    let mut text = String::new();
-    Items::push_number(&mut text, number);
-    payload.extend(text.into_bytes());
+    Items::write_number(number, |byte| payload.push(byte));
 }
 
 impl<'a> Sorted<'a> {

@@ -11,11 +11,10 @@ use hashbrown::hash_map::Entry;
 use hence_causal::{Time, rules};
 use hence_lattice::{Change, Key, Tag};
 use hence_wire::message::watch::Changed;
+use hence_wire::{Moment, Shrinking};
 
 /// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;
-/// A cache that is warming expects thousands more keys at one moment than at the next.
-const MIN_CAPACITY: usize = 7000;
 
 #[derive(Default)]
 pub struct Expected {
@@ -23,6 +22,7 @@ pub struct Expected {
     by_tag: HashMap<Tag, Fills>,
     /// The weight of all the changes.
     bytes: usize,
+    shrinking: Shrinking,
 }
 
 #[derive(Default)]
@@ -86,14 +86,15 @@ impl Expected {
         entry.get_mut().count -= u32::from(is_unchanged);
         if entry.get().count == 0 {
             entry.remove();
-            self.shrink();
         }
         is_unchanged
     }
 
-    /// One burst of misses must not leave a table in which every lookup waits for memory.
-    fn shrink(&mut self) {
-        self.by_tag.shrink_to(MIN_CAPACITY.max(4 * self.by_tag.len()));
+    /// Gives up the room that a burst of misses took, if that is due. The frontier serves as its clock.
+    pub fn shrink(&mut self, frontier: Time) {
+        if self.shrinking.is_due(Moment(frontier.0)) {
+            self.by_tag.shrink_to(Shrinking::room(self.by_tag.len()));
+        }
     }
 
     /// The weight of the changes that a fill would go through.
@@ -113,7 +114,6 @@ impl Expected {
         if *count == 0 {
             self.bytes -= run.bytes;
             entry.remove();
-            self.shrink();
         }
         // A replay may have come after later changes.
         changes.iter_mut().for_each(|changes| changes.sort_by_key(|(_, change)| change.first));

@@ -30,6 +30,11 @@ pub trait Interest {
     /// Says that these records are next. Most have only a few keys in a shard, so their trips to memory can overlap
     /// only with those of later ones.
     fn look_ahead(&self, records: &[Arc<Record>]) {
+        // The ids must themselves have come from memory first.
+        for write in records.get(2 * RECORDS_AHEAD).into_iter().flat_map(|record| &record.writes).take(AHEAD)
+        {
+            hence_lattice::prefetch(&write.ids[..write.ids.len().min(AHEAD)]);
+        }
         let writes = records.get(RECORDS_AHEAD).into_iter().flat_map(|record| &record.writes);
         for (family, id) in writes.flat_map(|write| write.ids.iter().map(|id| (write.family, id))).take(AHEAD)
         {

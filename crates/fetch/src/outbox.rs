@@ -6,13 +6,14 @@
 //!
 //! That alone would let packets grow with the number of stores, as a late packet's hedges scatter over all of them. So
 //! there is also a **budget** for all stores together. While it is spent, the next packet is the one whose gets have waited longest in sum.
+//! Those packets leave a few at a time, on a **beat**, so that they share a wake-up.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_wire::{Address, Moment};
+use smallvec::SmallVec;
 
-/// The pause between two packets is this part of a round trip, so a get waits for an eighth of one on average.
+/// The pause between two packets to one store is this part of a round trip, so a get waits for an eighth of one on average.
 const PAUSES_A_ROUND_TRIP: u32 = 4;
 /// A shorter pause would gather too little to pay for its timer.
 const MIN_PAUSE: Duration = Duration::from_micros(500);
@@ -30,24 +31,26 @@ const LONG_WAY: Duration = Duration::from_millis(12);
 const HEAD_START: Duration = Duration::from_millis(12);
 
 pub struct Outbox<T> {
-    /// A store is listed only while it has gets or is in a pause.
-    stores: BTreeMap<Address, Packet<T>>,
+    /// One for each store that has gets or is in a pause.
+    packets: Vec<Packet<T>>,
+    next_beat: Moment,
     /// From when the budget has a packet left.
     affordable: Moment,
 }
 
 /// The next packet for one store.
 struct Packet<T> {
+    store: Address,
     due: Moment,
-    gets: Vec<T>,
+    gets: SmallVec<[T; 2]>,
     /// The sum of the moments at which those came.
     arrivals: u128,
     is_urgent: bool,
 }
 
 impl<T> Packet<T> {
-    fn empty(due: Moment) -> Packet<T> {
-        Packet { due, gets: Vec::new(), arrivals: 0, is_urgent: false }
+    fn empty(store: Address, due: Moment) -> Packet<T> {
+        Packet { store, due, gets: SmallVec::new(), arrivals: 0, is_urgent: false }
     }
 
     /// A real clock runs on within a turn, so a get may have come after the `now` that its caller read.
@@ -59,13 +62,26 @@ impl<T> Packet<T> {
 
 impl<T> Default for Outbox<T> {
     fn default() -> Outbox<T> {
-        Outbox { stores: BTreeMap::new(), affordable: Moment(0) }
+        Outbox { packets: Vec::new(), next_beat: Moment(0), affordable: Moment(0) }
     }
+}
+
+/// For how long nothing more leaves once the budget is spent, given how long a round trip usually takes.
+pub fn beat(round_trip: Duration) -> Duration {
+    pause(round_trip) / 2
+}
+
+fn pause(round_trip: Duration) -> Duration {
+    let pause = round_trip / PAUSES_A_ROUND_TRIP;
+    if pause < MIN_PAUSE { Duration::ZERO } else { pause.min(MAX_PAUSE) }
 }
 
 impl<T> Outbox<T> {
     pub fn add(&mut self, store: Address, get: T, is_urgent: bool, now: Moment) {
-        let packet = self.stores.entry(store).or_insert_with(|| Packet::empty(now));
+        let packet = match self.packets.iter().position(|packet| packet.store == store) {
+            Some(at) => &mut self.packets[at],
+            None => self.packets.push_mut(Packet::empty(store, now)),
+        };
         packet.gets.push(get);
         packet.arrivals += u128::from(now.0);
         packet.is_urgent |= is_urgent;
@@ -81,34 +97,37 @@ impl<T> Outbox<T> {
         now: Moment,
         mut send: impl FnMut(Address, T) -> bool,
     ) {
-        if now < self.affordable || self.stores.is_empty() {
+        if self.deadline().is_none_or(|due| now < due) {
             return;
         }
-        let round_trip =
-            if round_trip < MIN_PAUSE * PAUSES_A_ROUND_TRIP { Duration::ZERO } else { round_trip };
-        let pause = MAX_PAUSE.min(round_trip / PAUSES_A_ROUND_TRIP);
+        let pause = pause(round_trip);
         let spacing =
             MAX_SPACING.min(MAX_ROUND / stores.max(1) as u32).min(round_trip / PACKETS_A_ROUND_TRIP);
         let spacing = spacing.mul_f64(way.div_duration_f64(LONG_WAY).clamp(1.0, 2.0));
-        let saved_from = Moment(now.0.saturating_sub((spacing * PACKETS_A_ROUND_TRIP).as_micros() as u64));
-        self.stores.retain(|_, packet| now < packet.due || !packet.gets.is_empty());
-        let mut due = Vec::from_iter(self.stores.iter_mut().filter(|(_, packet)| packet.due <= now));
-        due.sort_by_key(|(_, packet)| packet.total_wait(now));
+        let savings = (spacing * PACKETS_A_ROUND_TRIP).max(beat(round_trip));
+        let saved_from = Moment(now.0.saturating_sub(savings.as_micros() as u64));
+        self.packets.retain(|packet| now < packet.due || !packet.gets.is_empty());
+        let mut due = SmallVec::<[_; 32]>::from_iter(self.packets.iter_mut().filter(|it| it.due <= now));
+        due.sort_by_key(|packet| packet.total_wait(now));
         while self.affordable <= now
-            && let Some((&store, packet)) = due.pop()
+            && let Some(packet) = due.pop()
         {
-            let gets = std::mem::replace(packet, Packet::empty(now)).gets;
+            let Packet { store, gets, .. } = std::mem::replace(packet, Packet::empty(packet.store, now));
             if gets.into_iter().fold(false, |any, get| send(store, get) | any) && !pause.is_zero() {
                 packet.due = now + pause;
                 self.affordable = self.affordable.max(saved_from) + spacing;
+                if self.affordable > now {
+                    self.next_beat = now + beat(round_trip);
+                }
             }
         }
     }
 
     /// When it next has something to release.
     pub fn deadline(&self) -> Option<Moment> {
-        let waiting = self.stores.values().filter(|packet| !packet.gets.is_empty());
-        waiting.map(|packet| packet.due.max(self.affordable)).min()
+        let first =
+            self.packets.iter().filter(|packet| !packet.gets.is_empty()).map(|packet| packet.due).min();
+        first.map(|due| due.max(self.next_beat).max(self.affordable))
     }
 }
 
@@ -136,6 +155,20 @@ mod tests {
             packets.len() / 100
         };
         assert_eq!([3, 12, 24, 39].map(packets_in_a_second), [33, 33, 16, 16]);
+    }
+
+    #[test]
+    fn while_the_budget_is_spent_packets_leave_on_a_beat() {
+        let (mut outbox, mut moments, trip) = (Outbox::default(), Vec::new(), Duration::from_millis(8));
+        for (now, port) in (0..1_000_000).step_by(50).map(Moment).zip((0..21).cycle()) {
+            outbox.add(Address::from(([127, 0, 0, 1], port)), (), false, now);
+            outbox.release(trip, trip, 63, now, |_, ()| {
+                moments.push(now);
+                true
+            });
+        }
+        moments.dedup();
+        assert!((1000..1020).contains(&moments.len()), "{}", moments.len());
     }
 
     #[test]

@@ -17,11 +17,11 @@ use hence_lattice::{Place, Tag};
 use hence_wire::flow::{Hop, Timing};
 use hence_wire::map::{Map, NodeId, Range};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
-use hence_wire::{Address, Io, Moment, Peer, Table, codec};
+use hence_wire::{Address, Io, Moment, Peer, Shrinking, Table, codec};
 use smallvec::{SmallVec, smallvec};
 
 use crate::cover;
-use crate::outbox::Outbox;
+use crate::outbox::{self, Outbox};
 use crate::stores::{Debt, Rank, Stores};
 use crate::waits::Waits;
 
@@ -33,6 +33,8 @@ const LARGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_LATENESS: Duration = Duration::from_millis(300);
 /// A store reads a get's wants one after another. Those past this many are shared with the other replicas.
 const LONG_GET: usize = 256;
+/// So many of a get's slots begin their trips to memory together.
+const SLOTS_AHEAD: usize = 16;
 /// A read is cut short once it has more than this. Its values must fit a frame, and a function must not be able to
 /// fill its reader's memory.
 pub const MAX_ANSWER_BYTES: usize = codec::MAX_FRAME / 16 * 15;
@@ -136,7 +138,7 @@ impl Race {
 
 /// The reads under way.
 pub struct Reads<T> {
-    pending: Table<u64, Pending<T>>,
+    pending: Table<u64, Box<Pending<T>>>,
     flights: Flights,
     /// The followers of flights that have ended, with what their leaders got.
     landed: Vec<(SlotId, Option<Fill>)>,
@@ -149,8 +151,9 @@ pub struct Reads<T> {
     hedges: BinaryHeap<Reverse<(Moment, u64)>>,
     stores: Stores,
     next_id: u64,
+    shrinking: Shrinking,
     /// The reads that are over, for the owner to take.
-    pub finished: Vec<Pending<T>>,
+    pub finished: Vec<Box<Pending<T>>>,
     /// How many wants have been answered by another's flight.
     pub joined: u64,
 }
@@ -167,6 +170,7 @@ impl<T> Default for Reads<T> {
             hedges: BinaryHeap::new(),
             stores: Stores::default(),
             next_id: 0,
+            shrinking: Shrinking::default(),
             finished: Vec::new(),
             joined: 0,
         }
@@ -210,8 +214,9 @@ impl Slot {
     fn land(&mut self, flights: &mut Flights, landed: &mut Vec<(SlotId, Option<Fill>)>) {
         let Part::Leader(tag) = self.part else { return };
         self.part = Part::Alone;
-        let followers = flights.remove(&tag).into_iter().flat_map(|flight| flight.followers);
-        landed.extend(followers.map(|follower| (follower, self.result.clone().ok())));
+        if let Some(Flight { followers, .. }) = flights.remove(&tag).filter(|it| !it.followers.is_empty()) {
+            landed.extend(followers.into_iter().map(|follower| (follower, self.result.clone().ok())));
+        }
     }
 }
 
@@ -223,7 +228,7 @@ impl<T> Pending<T> {
         known: impl Fn(&Want) -> Option<Fill>,
         now: Moment,
         time_left: Duration,
-    ) -> Pending<T> {
+    ) -> Box<Pending<T>> {
         let mut bytes = 0;
         let slot = |want| {
             let known = if bytes > MAX_ANSWER_BYTES { None } else { known(want) };
@@ -232,7 +237,7 @@ impl<T> Pending<T> {
             Slot { result: known.ok_or(Unable::NotHere), part, asked: 0, unanswered: 0 }
         };
         let slots = query.wants.iter().map(slot).collect();
-        Pending {
+        Box::new(Pending {
             purpose,
             query,
             slots,
@@ -242,7 +247,7 @@ impl<T> Pending<T> {
             deadline: now + time_left,
             is_large: false,
             hedged: Vec::new(),
-        }
+        })
     }
 
     /// The wants that were not known at the start, with their results so far.
@@ -292,8 +297,13 @@ impl<T> Reads<T> {
         self.pending.is_empty()
     }
 
+    /// A wait that is small beside a get's round trip. It is zero while round trips are short.
+    pub fn beat(&self) -> Duration {
+        outbox::beat(self.stores.round_trip())
+    }
+
     /// Starts a read. It comes back in [`Reads::finished`], however it ends.
-    pub fn begin(&mut self, mut pending: Pending<T>, site: Site, io: &mut dyn Io) {
+    pub fn begin(&mut self, mut pending: Box<Pending<T>>, site: Site, io: &mut dyn Io) {
         self.next_id += 1;
         let (read, all) = (self.next_id, 0..pending.query.wants.len());
         for (index, (want, slot)) in pending.query.wants.iter().zip(&mut pending.slots).enumerate() {
@@ -313,7 +323,7 @@ impl<T> Reads<T> {
                         other.query.snapshot <= pending.query.snapshot
                             && other.query.wants[leader.index] == *want
                     };
-                    if self.pending.get(&leader.read).is_some_and(is_alike) {
+                    if self.pending.get(&leader.read).is_some_and(|other| is_alike(other)) {
                         slot.part = Part::Follower;
                         followers.push(id);
                     }
@@ -458,9 +468,12 @@ impl<T> Reads<T> {
         site: Site,
         io: &mut dyn Io,
     ) {
-        let Some(get) = self.gets.remove(&id) else { return };
+        let (Some(get), now) = (self.gets.remove(&id), io.now()) else { return };
         if let Some(winner) = get.race.winner() {
-            self.stores.compare(get.store, io.now().since(get.sent), winner, io.now());
+            self.stores.compare(get.store, now.since(get.sent), winner, now);
+        }
+        if let Some(pending) = self.pending.get(&get.read) {
+            get.slots.iter().take(SLOTS_AHEAD).for_each(|&at| hence_lattice::prefetch(&pending.slots[at]));
         }
         let failure = results.iter().find_map(|result| match result {
             Err(Unable::Behind) => Some("is behind"),
@@ -468,10 +481,10 @@ impl<T> Reads<T> {
             _ => None,
         });
         if let Some(why) = failure {
-            self.stores.failed(get.store, why, io.now());
+            self.stores.failed(get.store, why, now);
         } else {
-            let round_trip = io.now().since(get.sent);
-            let wait = self.stores.wait(get.address, get.sent, timing, io.now());
+            let round_trip = now.since(get.sent);
+            let wait = self.stores.wait(get.address, get.sent, timing, now);
             let needed_by = self.pending.get_mut(&get.read).filter(|pending| pending.needs(&get));
             let rank = match (get.race, &needed_by) {
                 (Race::Beaten(_, fellow) | Race::Lost(_, fellow), _) => Rank::Beaten(fellow),
@@ -479,7 +492,7 @@ impl<T> Reads<T> {
                 (Race::None, _) => Rank::Alone,
                 (Race::Planned | Race::Begun, _) => Rank::Won,
             };
-            self.stores.answered(get.store, round_trip, timing, rank, io.now());
+            self.stores.answered(get.store, round_trip, timing, rank, now);
             if let Some(pending) = needed_by {
                 pending.waits.add(wait);
                 // A refusal is quick to give, and beats nobody.
@@ -538,7 +551,12 @@ impl<T> Reads<T> {
                 slot.land(&mut self.flights, &mut self.landed);
             }
         }
-        self.ask(get.read, get.slots.into_iter(), true, site, io);
+        if pending.needs(&get)
+            || pending.bytes > MAX_ANSWER_BYTES
+            || !pending.slots.iter().any(Slot::is_waiting)
+        {
+            self.ask(get.read, get.slots.into_iter(), true, site, io);
+        }
     }
 
     /// Hedges the gets that are overdue, goes on with the reads that were waiting, and sends what is due.
@@ -564,6 +582,11 @@ impl<T> Reads<T> {
         }
         self.resume_followers(site, io);
         self.send(now, io);
+        if self.shrinking.is_due(now) {
+            self.pending.shrink_to(Shrinking::room(self.pending.len()));
+            self.gets.shrink_to(Shrinking::room(self.gets.len()));
+            self.flights.shrink_to(Shrinking::room(self.flights.len()));
+        }
     }
 
     /// Sends the gets that the outbox lets go.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::{Bound, Range};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -205,15 +205,11 @@ impl Serialize for PackedMap {
 
 impl<'de> Deserialize<'de> for PackedMap {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<PackedMap, D::Error> {
-        let base = Base::index(String::deserialize(deserializer)?);
+        static EMPTY: LazyLock<Arc<Base>> = LazyLock::new(Arc::default);
+        let items = String::deserialize(deserializer)?;
+        let base = if items.is_empty() { Some(EMPTY.clone()) } else { Base::index(items).map(Arc::new) };
         let base = base.ok_or_else(|| de::Error::custom("elements are cut short or out of order"))?;
-        Ok(PackedMap {
-            base: Arc::new(base),
-            gone: BTreeMap::new(),
-            gone_pairs: 0,
-            gone_bytes: 0,
-            added: BTreeMap::new(),
-        })
+        Ok(PackedMap { base, gone: BTreeMap::new(), gone_pairs: 0, gone_bytes: 0, added: BTreeMap::new() })
     }
 }
 

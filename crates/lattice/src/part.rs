@@ -73,7 +73,7 @@ impl<'a> Items<'a> {
     }
 
     #[inline]
-    pub(crate) fn write_number(mut number: u64, mut put: impl FnMut(u8)) {
+    pub fn write_number(mut number: u64, mut put: impl FnMut(u8)) {
         while number >= u64::from(MORE) {
             put(number as u8 & (MORE - 1) | MORE);
             number >>= 6;

@@ -89,7 +89,7 @@ pub enum Value {
     Versions(Versions),
     Counter(Count),
     Max(Option<f64>),
-    Set(Arc<Elements<Adds>>),
+    Set(#[serde(deserialize_with = "members")] Arc<Elements<Adds>>),
     Map(Arc<Elements<Json>>),
     Feed(Box<Feed>),
     /// One of the others, with a life that is not [undated](Life::is_undated). It is kept past its date.
@@ -98,6 +98,13 @@ pub enum Value {
 
 static NO_MEMBERS: LazyLock<Arc<Elements<Adds>>> = LazyLock::new(|| Arc::new(Elements::all([])));
 static NO_FIELDS: LazyLock<Arc<Elements<Json>>> = LazyLock::new(|| Arc::new(Elements::all([])));
+
+/// Most sets that are read are empty, and those share one allocation.
+fn members<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Arc<Elements<Adds>>, D::Error> {
+    let set = Elements::deserialize(deserializer)?;
+    let is_empty = set.known().is_none() && set.size() == Some(0) && set.count_held() == 0;
+    Ok(if is_empty { NO_MEMBERS.clone() } else { Arc::new(set) })
+}
 
 impl Value {
     /// The value of a key that was never written.

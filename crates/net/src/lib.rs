@@ -49,6 +49,7 @@ pub use endpoint::Endpoint;
 pub use links::Counters;
 pub use listener::{Listener, has_hung_up, raise_file_limit, reserve_descriptors};
 pub use membership::{Membership, Whereabouts};
+pub use offload::prepare_senders_with;
 pub use pinning::{Policy as PinningPolicy, pin_busy_threads, unpin, use_short_slices};
 pub use poller::{Event, Poller};
 pub use refusals::bad_greeting;

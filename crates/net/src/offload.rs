@@ -8,10 +8,10 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::mpsc::{self, TryRecvError};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::Duration;
 
@@ -25,6 +25,13 @@ const MAX_UNTAKEN_BYTES: u64 = 4 << 20;
 /// A link is cut if it is sent to while the sender has yet to carry out so many commands.
 const MAX_UNWRITTEN: usize = 1 << 19;
 const UNTAKEN_PAUSE: Duration = Duration::from_micros(500);
+
+static PREPARE_THREAD: OnceLock<fn()> = OnceLock::new();
+
+/// Has each of this process's sender threads call this first. Only the first call counts.
+pub fn prepare_senders_with(prepare: fn()) {
+    PREPARE_THREAD.get_or_init(|| prepare);
+}
 
 /// Links are named by the machine's tokens.
 #[allow(clippy::large_enum_variant, reason = "nearly all are sends")]
@@ -203,7 +210,7 @@ struct Sender {
 
 impl Sender {
     fn run(mut self, mut driver: Driver) -> Result<(), Ended> {
-        crate::use_short_slices();
+        PREPARE_THREAD.get().inspect(|prepare| prepare());
         // No request waits for it as directly as for the threads that claim cores.
         crate::pinning::unpin();
         loop {

@@ -6,7 +6,7 @@ use hence_causal::{LedgerId, Time};
 use hence_follow::{BackupTasks, Identity, Tail, Tailed, Uplink};
 use hence_lattice::spans::Spans;
 use hence_wire::advice::END_A_FORK;
-use hence_wire::flow::Flow;
+use hence_wire::flow::{Flow, Naps};
 use hence_wire::map::{Epoch, Map, Role};
 use hence_wire::message::control::{Detail, Effort, Report};
 use hence_wire::message::read::{Read, Unable};
@@ -26,6 +26,8 @@ use crate::space::{DiskSpace, RETRY_WHEN_FULL};
 use crate::survey::Surveys;
 use crate::workers::{Done, Lane, Workers};
 
+/// In a fleet, a get may wait this long for those of other readers.
+const NAP: Duration = Duration::from_micros(500);
 const LOOK_AT_KEPT_EVERY: Duration = Duration::from_secs(1);
 
 /// The state machine of the store role.
@@ -69,6 +71,7 @@ pub struct Store {
     default_memory: u64,
     /// Whether the cluster is large enough that most packets bring one get.
     is_in_a_fleet: bool,
+    naps: Naps,
 }
 
 impl Store {
@@ -131,6 +134,7 @@ impl Store {
             next_full_turn: Moment(0),
             default_memory: 1 << 30,
             is_in_a_fleet: false,
+            naps: Naps::default(),
         }
     }
 
@@ -444,6 +448,7 @@ impl Machine for Store {
     }
 
     fn poll(&mut self, io: &mut dyn Io) -> Moment {
+        self.naps.turn(if self.is_in_a_fleet { NAP } else { Duration::ZERO }, io.now());
         let next = self.turn(io).unwrap_or_else(|fault| {
             if let Fault::Full(_) = fault {
                 self.space.cannot_open();
@@ -496,5 +501,9 @@ impl Machine for Store {
             report
         });
         next.min(heartbeat).min(self.workers.poll(io))
+    }
+
+    fn can_sleep_until(&self) -> Moment {
+        self.naps.until()
     }
 }

@@ -13,5 +13,5 @@ mod stalls;
 mod subscription;
 mod watches;
 
-pub use shards::Subscriptions;
+pub use shards::{Subscriptions, Ticket};
 pub use subscription::Relays;

@@ -13,6 +13,7 @@ use hence_wire::message::read::{Fill, Query, Unable};
 use hence_wire::message::watch::{Directory, Ranges, Watch};
 use hence_wire::shards::Shard;
 use hence_wire::{Io, Moment, Peer, Settings};
+use smallvec::SmallVec;
 
 use crate::errands::Errands;
 use crate::stalls::Stalls;
@@ -24,8 +25,18 @@ const MAX_HELD_CHANGES: usize = 1 << 20;
 const KEYS_A_HELD_CHANGE: usize = 4;
 /// Relays hear of dropped keys when the frontier moves, which takes no packet of its own, or else after this long.
 const FORGET_WITHIN: Duration = Duration::from_millis(50);
+/// A turn looks at the relays only if something has happened to them or is due, or else after this long.
+const LOOK_WITHIN: Duration = Duration::from_millis(5);
 /// About twenty times what it takes to scan one. Nothing waits for a list, and a fleet's cache has little time to spare.
 const PAUSE_A_LISTED_KEY: Duration = Duration::from_micros(4);
+
+/// Names a read whose keys are to be watched.
+#[derive(Default)]
+pub struct Ticket {
+    id: u64,
+    /// The shards that have any of them.
+    shards: SmallVec<[u8; 16]>,
+}
 
 /// Keeps a cache fed, whichever relays fail.
 #[derive(Default)]
@@ -39,6 +50,9 @@ pub struct Subscriptions {
     /// When relays were last told what the cache has dropped.
     forgot: Moment,
     next_list: Moment,
+    /// When the relays are next looked at, and when that must be even if there is no other reason for a turn.
+    next_look: Moment,
+    due: Moment,
     /// The shard that is listed first, if several have moved.
     first_listed: Option<usize>,
     directory: Option<Arc<Directory>>,
@@ -50,6 +64,7 @@ impl Subscriptions {
     /// If the number of shards has changed, each new one subscribes from
     /// the cache's frontier, so the cache keeps its entries if the relays can replay from there.
     pub fn prefer(&mut self, shards: Vec<Relays>, settings: &Settings, cache: &mut Cache, io: &mut dyn Io) {
+        self.next_look = Moment(0);
         if shards.len() != self.feeds.len() {
             // What the old shards held back is dropped, so only the cache's own frontier is sure.
             let highest = self.feeds.iter().filter_map(|feed| feed.frontier()).max();
@@ -114,6 +129,7 @@ impl Subscriptions {
 
     /// Someone needs a snapshot that others have had for a while, and this cache has not.
     pub fn note_lag(&mut self, snapshot: Time, now: Moment) {
+        self.next_look = Moment(0);
         let lagging = self.feeds.iter_mut().filter(|feed| feed.frontier() < Some(snapshot));
         lagging.for_each(|feed| feed.note_lag(now));
     }
@@ -123,7 +139,7 @@ impl Subscriptions {
     pub fn note_stale_watches(&mut self, keys: usize, cache: &Cache, io: &mut dyn Io) {
         self.stale_watches += keys;
         if self.stale_watches > cache.keys() {
-            self.stale_watches = 0;
+            (self.stale_watches, self.next_look) = (0, Moment(0));
             self.feeds.iter_mut().for_each(|feed| feed.hang_up(io));
         }
     }
@@ -133,30 +149,37 @@ impl Subscriptions {
         &self.ranges
     }
 
-    /// Has relays watch the keys of a read that is being fetched. Returns the id with which
-    /// [`Subscriptions::fetched`] must then be called.
-    pub fn watch(&mut self, query: &Query, cache: &mut Cache) -> u64 {
+    /// Has relays watch the keys of a read that is being fetched. [`Subscriptions::fetched`] must then be called.
+    pub fn watch(&mut self, query: &Query, cache: &mut Cache) -> Ticket {
         self.last_watch += 1;
         self.errands.add_keys(query.wants.len());
-        let mut places = vec![crate::watches::Places::new(); self.feeds.len()];
-        for (place, want) in (0..).zip(&*query.wants).filter(|_| !self.feeds.is_empty()) {
-            places[Shard::of(want.key.tag(), self.feeds.len()).index].push(place);
-        }
-        for (feed, places) in self.feeds.iter_mut().zip(places) {
-            if !places.is_empty() && feed.relay().is_some() {
-                feed.watches.begin(self.last_watch, query, places, cache);
+        let wants = query.wants.iter().filter(|_| !self.feeds.is_empty());
+        let shards = wants.map(|want| Shard::of(want.key.tag(), self.feeds.len()).index as u8);
+        let mut places = SmallVec::<[(u8, u32); 32]>::from_iter(shards.zip(0..));
+        places.sort_unstable();
+        let mut ticket = Ticket { id: self.last_watch, shards: SmallVec::new() };
+        for places in places.chunk_by(|a, b| a.0 == b.0) {
+            let feed = &mut self.feeds[usize::from(places[0].0)];
+            if feed.relay().is_some() {
+                feed.watches.begin(ticket.id, query, places.iter().map(|it| it.1).collect(), cache);
+                ticket.shards.push(places[0].0);
             }
         }
-        self.last_watch
+        ticket
     }
 
     /// Takes a result for each want of a read. They are cached now, or once their relays have answered.
-    pub fn fetched(&mut self, id: u64, results: &[Result<Fill, Unable>], cache: &mut Cache) {
-        self.feeds.iter_mut().for_each(|feed| feed.watches.fetched(id, results, cache));
+    pub fn fetched(&mut self, ticket: &Ticket, results: &[Result<Fill, Unable>], cache: &mut Cache) {
+        for &shard in &ticket.shards {
+            if let Some(feed) = self.feeds.get_mut(usize::from(shard)) {
+                feed.watches.fetched(ticket.id, results, cache);
+            }
+        }
     }
 
     /// Takes any message from a relay. Returns whether the directory has changed.
     pub fn receive(&mut self, from: Peer, message: Watch, cache: &mut Cache, io: &mut dyn Io) -> bool {
+        self.next_look = Moment(0);
         if let Watch::Reached { frontier, is_busy } = message {
             self.feeds.iter_mut().for_each(|feed| feed.reached(from, frontier, is_busy, io.now()));
             return false;
@@ -250,11 +273,27 @@ impl Subscriptions {
 
     /// Takes the end of any connection.
     pub fn lost(&mut self, peer: Peer, now: Moment) {
+        self.next_look = Moment(0);
         self.feeds.iter_mut().for_each(|feed| feed.lost(peer, now));
     }
 
     /// Subscribes, and leaves relays that fail. It stays subscribed only while `busy`.
     pub fn poll(&mut self, busy: bool, cache: &mut Cache, io: &mut dyn Io) {
+        let now = io.now();
+        if busy && now < self.next_look && !(self.errands.are_pressing(now) && self.may_ask_for_watches(now))
+        {
+            return;
+        }
+        self.look(busy, cache, io);
+        self.due = self.next_turn();
+        self.next_look = if busy { self.due.min(now + LOOK_WITHIN) } else { Moment(0) };
+    }
+
+    fn may_ask_for_watches(&self, now: Moment) -> bool {
+        self.feeds.iter().any(|feed| feed.may_ask_for_watches(now))
+    }
+
+    fn look(&mut self, busy: bool, cache: &mut Cache, io: &mut dyn Io) {
         if !busy && self.feeds.iter().any(|feed| !feed.is_stopped()) {
             self.reset(cache, io);
         }
@@ -297,8 +336,12 @@ impl Subscriptions {
         }
     }
 
-    /// When it must next be polled.
+    /// When it must next be polled, as of the last poll.
     pub fn deadline(&self) -> Moment {
+        self.due
+    }
+
+    fn next_turn(&self) -> Moment {
         if self.is_evicting() {
             return Moment(0);
         }

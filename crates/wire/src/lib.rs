@@ -46,4 +46,4 @@ pub use machine::{Address, Io, Machine, Moment, Peer};
 pub use message::Message;
 pub use settings::{Routing, Settings};
 pub use space::{Room, Space};
-pub use tables::{SecretSet, SecretTable, Table, TableSet, secret_hash};
+pub use tables::{SecretSet, SecretTable, Shrinking, Table, TableSet, secret_hash};

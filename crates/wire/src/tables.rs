@@ -25,3 +25,28 @@ pub fn secret_hash(family: Family, id: &str) -> u64 {
     static SEED: LazyLock<RandomState> = LazyLock::new(RandomState::new);
     SEED.hash_one((family, id))
 }
+
+/// Says when tables of work under way are to shrink. One burst would otherwise leave them so large that every lookup waits for
+/// memory, and to shrink at each removal would have them grow again at once.
+#[derive(Default)]
+pub struct Shrinking {
+    last: crate::Moment,
+}
+
+impl Shrinking {
+    const PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
+
+    /// Returns true about once a second.
+    pub fn is_due(&mut self, now: crate::Moment) -> bool {
+        let is_due = now < self.last || now.since(self.last) >= Shrinking::PERIOD;
+        if is_due {
+            self.last = now;
+        }
+        is_due
+    }
+
+    /// The room to keep in a table that has so many entries.
+    pub fn room(entries: usize) -> usize {
+        2 * entries + 16
+    }
+}

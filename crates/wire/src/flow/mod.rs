@@ -11,6 +11,7 @@
 mod fair_queue;
 mod hop;
 mod leaky_bucket;
+mod naps;
 mod outliers;
 mod timing;
 mod wakeups;
@@ -24,6 +25,7 @@ use crate::Address;
 pub use fair_queue::{FairQueue, Flow};
 pub use hop::Hop;
 pub use leaky_bucket::LeakyBucket;
+pub use naps::Naps;
 pub use outliers::{EJECTION, Outliers};
 pub use timing::{OwnTurns, Timing, Transit};
 pub use wakeups::Wakeups;
