@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hashbrown::HashTable;
 use hence_causal::{Time, rules};
-use hence_lattice::{Change, Family, Key, Kind, Op, Origin, Record, Tag, Write};
+use hence_lattice::{Change, Family, Key, Kind, Op, Origin, Record, Tag, Text, Write};
 use hence_wire::message::watch::{ChangedKey, Changes};
 use hence_wire::secret_hash;
 
@@ -58,6 +58,31 @@ pub struct Regrouper<A> {
     positions: HashTable<(u64, usize)>,
 }
 
+/// A write whose keys are being added.
+struct Source<'a> {
+    write: &'a Write,
+    origin: &'a Origin,
+    /// A change that began after this is of the same tick.
+    last_tick: Time,
+    /// The change that its keys share, once there is one.
+    shared: Option<usize>,
+}
+
+impl Regrouper<()> {
+    /// Adds only some keys of the next record by stamp, and looks at no others. Each comes with its tag, and its place
+    /// among the ids of all the record's writes. The places are in order.
+    pub fn add_some(&mut self, record: &Record, keys: impl Iterator<Item = (usize, Tag)>) {
+        let (mut keys, mut first, last_tick) = (keys.peekable(), 0, self.tick_before(record));
+        for write in &record.writes {
+            let mut source = Source { write, origin: &record.origin, last_tick, shared: None };
+            while let Some((place, tag)) = keys.next_if(|&(place, _)| place < first + write.ids.len()) {
+                self.add_key(&mut source, &write.ids[place - first], tag, ());
+            }
+            first += write.ids.len();
+        }
+    }
+}
+
 impl<A> Regrouper<A> {
     /// No changes yet, and room for about so many keys.
     pub fn new(tick: Duration, keys: usize) -> Self {
@@ -74,41 +99,45 @@ impl<A> Regrouper<A> {
 
     /// Adds the next record by stamp.
     pub fn add(&mut self, record: &Record, interest: &mut impl Interest<Audience = A>) {
-        let mut tags = [Tag(0); AHEAD];
-        let (time, tick) = (record.stamp().time().0.saturating_sub(1), self.tick.as_micros().max(1) as u64);
-        let last_tick = Time(time - time % tick);
+        let (mut tags, last_tick) = ([Tag(0); AHEAD], self.tick_before(record));
         for write in &record.writes {
-            let mut shared = None;
+            let mut source = Source { write, origin: &record.origin, last_tick, shared: None };
             for ids in write.ids.chunks(AHEAD) {
                 tags.iter_mut().zip(ids).for_each(|(tag, id)| *tag = Tag::of(write.family, id));
                 if ids.len() > 1 {
                     interest.prefetch(write.family, &tags[..ids.len()]);
                 }
                 for (id, &tag) in ids.iter().zip(&tags) {
-                    let Some(audience) = interest.audience(write, tag) else { continue };
-                    let (next, hash) = (self.keys.len(), secret_hash(write.family, id));
-                    match self.positions.find_mut(hash, is_of(&self.keys, hash, write.family, id)) {
-                        Some(&mut (_, at)) if self.changes[self.keys[at].change].first > last_tick => {
-                            self.join(at, write, &record.origin);
-                            continue;
-                        }
-                        Some((_, at)) => *at = next,
-                        None => _ = self.positions.insert_unique(hash, (hash, next), |&(hash, _)| hash),
+                    if let Some(audience) = interest.audience(write, tag) {
+                        self.add_key(&mut source, id, tag, audience);
                     }
-                    // A write may name a key twice, and the change that it began with is then that key's own.
-                    let change = shared.filter(|&change| self.sharers[change] > 0);
-                    let change = change.unwrap_or_else(|| self.push(Change::new(&write.op, &record.origin)));
-                    shared = Some(change);
-                    self.sharers[change] += 1;
-                    self.keys.push(ChangedKey {
-                        key: Key { family: write.family, id: id.clone() },
-                        tag,
-                        change,
-                    });
-                    self.audiences.push(audience);
                 }
             }
         }
+    }
+
+    fn tick_before(&self, record: &Record) -> Time {
+        let (time, tick) = (record.stamp().time().0.saturating_sub(1), self.tick.as_micros().max(1) as u64);
+        Time(time - time % tick)
+    }
+
+    fn add_key(&mut self, source: &mut Source, id: &Text, tag: Tag, audience: A) {
+        let Source { write, origin, last_tick, shared } = *source;
+        let (next, hash) = (self.keys.len(), secret_hash(write.family, id));
+        match self.positions.find_mut(hash, is_of(&self.keys, hash, write.family, id)) {
+            Some(&mut (_, at)) if self.changes[self.keys[at].change].first > last_tick => {
+                return self.join(at, write, origin);
+            }
+            Some((_, at)) => *at = next,
+            None => _ = self.positions.insert_unique(hash, (hash, next), |&(hash, _)| hash),
+        }
+        // A write may name a key twice, and the change that it began with is then that key's own.
+        let change = shared.filter(|&change| self.sharers[change] > 0);
+        let change = change.unwrap_or_else(|| self.push(Change::new(&write.op, origin)));
+        source.shared = Some(change);
+        self.sharers[change] += 1;
+        self.keys.push(ChangedKey { key: Key { family: write.family, id: id.clone() }, tag, change });
+        self.audiences.push(audience);
     }
 
     fn push(&mut self, change: Change) -> usize {

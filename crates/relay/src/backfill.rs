@@ -10,10 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_cache::{Interest, Regrouper};
-use hence_causal::{Stamp, Time};
+use hence_causal::Time;
 use hence_follow::{Advance, Follower};
-use hence_lattice::{Family, Span, Tag, Write};
+use hence_lattice::{Span, Tag};
 use hence_wire::map::Map;
 use hence_wire::message::publish::Publish;
 use hence_wire::message::watch::Watch;
@@ -141,7 +140,7 @@ impl Backfill {
             self.give_up(recent.map_or(Time::ZERO, Recent::frontier), io);
             return Moment::NEVER;
         };
-        advance.into_iter().for_each(|it| records.push(stretch(it, map.settings.tick), span.fraction()));
+        advance.into_iter().for_each(|it| records.push(stretch(it), span.fraction()));
         if recent.after(records.frontier()).is_none() {
             return follower.poll(map, io);
         }
@@ -162,29 +161,8 @@ impl Backfill {
     }
 }
 
-/// Notes every key that a record writes.
-struct Written {
-    stamp: Stamp,
-    writes: Vec<(Tag, Stamp)>,
-}
-
-impl Interest for Written {
-    type Audience = ();
-
-    fn prefetch(&self, _: Family, _: &[Tag]) {}
-
-    fn audience(&mut self, _: &Write, tag: Tag) -> Option<()> {
-        self.writes.push((tag, self.stamp));
-        None
-    }
-}
-
-fn stretch(advance: Advance, tick: Duration) -> Arc<Stretch> {
-    let (mut changes, mut writes) = (Regrouper::new(tick, 0), Vec::new());
-    for record in &advance.records {
-        let mut written = Written { stamp: record.stamp(), writes };
-        changes.add(record, &mut written);
-        writes = written.writes;
-    }
-    Arc::new(Stretch::new(advance, writes))
+fn stretch(advance: Advance) -> Arc<Stretch> {
+    let writes = advance.records.iter().flat_map(|record| &record.writes);
+    let tags = Vec::from_iter(writes.flat_map(|write| write.ids.iter().map(|id| Tag::of(write.family, id))));
+    Arc::new(Stretch::new(advance, tags.into_iter()))
 }

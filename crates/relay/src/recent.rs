@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hence_cache::{Interest, Regrouper};
+use hence_cache::Regrouper;
 use hence_causal::{Stamp, Time};
 use hence_follow::Advance;
-use hence_lattice::{Family, Record, Tag, Text, Write};
+use hence_lattice::{Record, Tag, Text};
 use hence_wire::message::watch::Changes;
 
 /// Records are kept for this long for each shard that there is. A relay has only its shard's, and the more caches a fleet has,
@@ -40,10 +40,19 @@ pub struct Stretch {
 struct Records {
     /// In order of their stamps.
     all: Vec<Arc<Record>>,
-    /// Which of them wrote which tags, sorted by tag.
-    writes: Vec<(Tag, Stamp)>,
+    /// Every key that they write, sorted by tag.
+    writes: Vec<Written>,
     sieve: Sieve,
     bytes: usize,
+}
+
+/// Where a stretch writes a key. So a few keys' changes are found without going through the fan-outs that they are in.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Written {
+    record: u32,
+    /// Its place among the ids of all that record's writes.
+    place: u32,
+    tag: Tag,
 }
 
 /// A bit for each tag that was written, and for a few that were not. Nearly every key that a cache begins to watch has had
@@ -76,10 +85,18 @@ impl Sieve {
 }
 
 impl Stretch {
-    /// `writes` has each tag that each of the records writes.
-    pub fn new(Advance { after, frontier, records }: Advance, mut writes: Vec<(Tag, Stamp)>) -> Stretch {
-        writes.sort_unstable_by_key(|&(tag, _)| tag);
-        let tags: Arc<[Tag]> = writes.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0).collect();
+    /// `tags` has the tag of each id of each write of each record, in that order.
+    pub fn new(
+        Advance { after, frontier, records }: Advance,
+        mut tags: impl ExactSizeIterator<Item = Tag>,
+    ) -> Stretch {
+        let mut writes = Vec::with_capacity(tags.len());
+        for (record, it) in (0..).zip(&records) {
+            let own = tags.by_ref().take(it.writes.iter().map(|write| write.ids.len()).sum());
+            writes.extend(own.zip(0..).map(|(tag, place)| Written { record, place, tag }));
+        }
+        writes.sort_unstable_by_key(|written| written.tag);
+        let tags: Arc<[Tag]> = writes.chunk_by(|a, b| a.tag == b.tag).map(|same| same[0].tag).collect();
         let bytes = records.iter().map(|record| record.weight()).sum();
         let records = Some(Records { all: records, writes, sieve: Sieve::of(&tags), bytes });
         Stretch { after, frontier, tags, records }
@@ -94,53 +111,38 @@ impl Stretch {
         self.records.as_ref().map_or(0, |records| records.bytes)
     }
 
-    fn writes_to(&self, tag: Tag) -> impl Iterator<Item = (Tag, Stamp)> {
-        let records = self.records.as_ref().filter(|records| records.sieve.may_have(tag));
-        let writes = records.map_or(&[][..], |records| &records.writes);
-        let from = writes.partition_point(|&(other, _)| other < tag);
-        writes[from..].iter().copied().take_while(move |&(other, _)| other == tag)
+    /// Its writes to these tags at these times, each with its record, in order.
+    fn writes_to(&self, tags: &[Tag], after: Time, through: Time) -> Vec<(Written, &Record)> {
+        let Some(Records { all, writes, sieve, .. }) = &self.records else { return Vec::new() };
+        let of_tag = |&tag: &Tag| {
+            let onward = &writes[writes.partition_point(|written| written.tag < tag)..];
+            onward.iter().take_while(move |written| written.tag == tag)
+        };
+        let found = tags.iter().filter(|&&tag| sieve.may_have(tag)).flat_map(of_tag);
+        let mut found = Vec::from_iter(found.map(|&written| (written, &*all[written.record as usize])));
+        found.iter().for_each(|&(_, record)| hence_lattice::prefetch(record));
+        found.sort_unstable_by_key(|&(written, _)| written);
+        found.dedup_by_key(|&mut (written, _)| written);
+        found.retain(|(_, record)| after < record.stamp().time() && record.stamp().time() <= through);
+        found
     }
 
-    fn record(&self, stamp: Stamp) -> Option<&Arc<Record>> {
-        let all = &self.records.as_ref()?.all;
-        all.get(all.binary_search_by_key(&stamp, |record| record.stamp()).ok()?)
-    }
-
-    /// Its changes to these tags, which are sorted, after a time.
+    /// Its changes to these tags after a time.
     pub fn changes(&self, tags: &[Tag], after: Time, tick: Duration) -> Changes {
-        let writes = tags.iter().flat_map(|&tag| self.writes_to(tag)).filter(|(_, it)| it.time() > after);
-        regroup(writes.collect(), |stamp| self.record(stamp), tick)
+        regroup(&self.writes_to(tags, after, self.frontier), tick)
     }
 }
 
-/// Some tags, sorted.
-struct Chosen(Vec<Tag>);
-
-impl Interest for Chosen {
-    type Audience = ();
-
-    fn prefetch(&self, _: Family, _: &[Tag]) {}
-
-    fn audience(&mut self, _: &Write, tag: Tag) -> Option<()> {
-        self.0.binary_search(&tag).ok().map(drop)
-    }
-}
-
-/// The changes that these writes make.
-fn regroup<'a>(
-    writes: Vec<(Tag, Stamp)>,
-    record: impl Fn(Stamp) -> Option<&'a Arc<Record>>,
-    tick: Duration,
-) -> Changes {
+/// The changes that these writes make. They are in order of stamp, and then of place.
+fn regroup(writes: &[(Written, &Record)], tick: Duration) -> Changes {
     if writes.is_empty() {
         return Changes::default();
     }
-    let (mut tags, mut stamps): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
-    tags.sort_unstable();
-    stamps.sort_unstable();
-    stamps.dedup();
-    let (mut changes, mut chosen) = (Regrouper::new(tick, tags.len()), Chosen(tags));
-    stamps.into_iter().filter_map(record).for_each(|record| changes.add(record, &mut chosen));
+    writes.iter().for_each(|(_, record)| hence_lattice::prefetch(&record.writes[..]));
+    let mut changes = Regrouper::new(tick, writes.len());
+    for same in writes.chunk_by(|a, b| std::ptr::eq(a.1, b.1)) {
+        changes.add_some(same[0].1, same.iter().map(|(written, _)| (written.place as usize, written.tag)));
+    }
     changes.finish().0
 }
 
@@ -201,15 +203,17 @@ impl Recent {
     /// Finds the changes to these tags in `(after, through]`. If it cannot tell that far back, it begins later. It returns
     /// the time after which it has left none out.
     pub fn changes(&self, tags: &[Tag], after: Time, through: Time, tick: Duration) -> (Time, Changes) {
-        let (after, writes) = self.written(tags, after, through);
-        let record = |stamp: Stamp| {
-            self.newer.get(self.newer.partition_point(|it| it.frontier < stamp.time()))?.record(stamp)
-        };
-        (after, regroup(writes, record, tick))
+        let (after, writes) = self.writes_to(tags, after, through);
+        (after, regroup(&writes, tick))
     }
 
-    /// Does as [`Recent::changes`], but gives each write's tag and stamp, in no order.
+    /// Does as [`Recent::changes`], but gives each write's tag and stamp.
     pub fn written(&self, tags: &[Tag], after: Time, through: Time) -> (Time, Vec<(Tag, Stamp)>) {
+        let (after, writes) = self.writes_to(tags, after, through);
+        (after, writes.into_iter().map(|(written, record)| (written.tag, record.stamp())).collect())
+    }
+
+    fn writes_to(&self, tags: &[Tag], after: Time, through: Time) -> (Time, Vec<(Written, &Record)>) {
         let end = self.newer.partition_point(|it| it.after < through);
         let searched = self.newer.range(end.saturating_sub(SEARCHED_STRETCHES)..end);
         let Some(oldest) = searched.clone().next().filter(|_| through <= self.frontier) else {
@@ -221,9 +225,8 @@ impl Recent {
         tags.sort_unstable();
         tags.dedup();
         for stretch in searched.filter(|it| it.frontier > after) {
-            found.extend(tags.iter().flat_map(|&tag| stretch.writes_to(tag)));
+            found.extend(stretch.writes_to(&tags, after, through));
         }
-        found.retain(|(_, stamp)| after < stamp.time() && stamp.time() <= through);
         (after, found)
     }
 
@@ -237,6 +240,9 @@ impl Recent {
 
 #[cfg(test)]
 mod tests {
+    use hence_causal::View;
+    use hence_lattice::{Count, Family, Kind, Op, Origin, Value, Write};
+
     use super::*;
 
     /// Takes a stretch each second for five minutes, and returns how many it has with records and without.
@@ -245,7 +251,7 @@ mod tests {
         let mut recent = Recent::new(time(1000));
         for second in 1001..=1300 {
             let advance = Advance { after: time(second - 1), frontier: time(second), records: Vec::new() };
-            recent.push(Arc::new(Stretch::new(advance, Vec::new())), f64::from(shards).recip());
+            recent.push(Arc::new(Stretch::new(advance, std::iter::empty())), f64::from(shards).recip());
         }
         let kept = (1000..1300).find_map(|second| recent.after(time(second))).unwrap();
         [true, false].map(|has_records| kept.clone().filter(|it| it.has_records() == has_records).count())
@@ -254,5 +260,43 @@ mod tests {
     #[test]
     fn a_wider_fleets_relay_replays_a_longer_gap_and_tags_outlast_records() {
         assert_eq!([1, 2, 23, 150].map(kept), [[4, 120], [4, 120], [25, 120], [32, 120]]);
+    }
+
+    /// Ten records, over several ticks, that each write overlapping fan-outs.
+    fn fan_outs() -> Advance {
+        let record = |time: u64| {
+            let write = |step: u64| Write {
+                family: Family::new("app", "counts", Kind::Counter),
+                op: Op::Add(Count((time * step).into())),
+                ids: (0..30).map(|id| ((id * step + time) % 40).to_string().into()).collect(),
+            };
+            let origin = Origin::new(Stamp::new(Time(time), 0), View::default());
+            Arc::new(Record { origin, writes: [1, 2, 7].map(write).into() })
+        };
+        Advance { after: Time(10), frontier: Time(20), records: (11..=20).map(record).collect() }
+    }
+
+    #[test]
+    fn a_replay_has_each_write_to_its_keys_once_and_in_order_and_no_other() {
+        let records = fan_outs().records;
+        let writes =
+            records.iter().flat_map(|record| record.writes.iter().map(|write| (record.stamp(), write)));
+        let all = Vec::from_iter(writes.flat_map(|(stamp, write)| {
+            write.ids.iter().map(move |id| (Tag::of(write.family, id), stamp.time(), &write.op))
+        }));
+        let stretch = Stretch::new(fan_outs(), all.iter().map(|it| it.0));
+        let tags = Vec::from_iter(stretch.tags.iter().copied().step_by(3));
+        for after in [10, 14].map(Time) {
+            let changes = stretch.changes(&tags, after, Duration::from_micros(4));
+            assert!(changes.iter().all(|it| tags.contains(&it.tag) && it.tag == it.key.tag()));
+            for &tag in &tags {
+                let [mut sent, mut written] = [Kind::Counter; 2].map(Value::empty);
+                let own = Vec::from_iter(changes.iter().filter(|it| it.tag == tag).map(|it| it.change));
+                own.iter().for_each(|change| change.apply_to(&mut sent));
+                let ops = all.iter().filter(|it| it.0 == tag && it.1 > after);
+                ops.for_each(|it| written.apply(it.2, &records[0].origin));
+                assert!(sent == written && own.windows(2).all(|pair| pair[0].last < pair[1].first));
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Keeps what many caches ask of a relay from costing it a packet each, or its whole thread.
 //!
 //! A relay of one shard among several feeds a third of the fleet. It takes those caches' requests just before it next
-//! publishes, so that the answers leave in the tick's packet. And it takes their lists of keys at a steady rate, as a
+//! publishes, so that the answers leave in the tick's packet. And it takes their lists of keys in its spare time, as a
 //! dead relay's caches all come at once.
 //!
 //! Invariant: **one cache's messages about its watches are taken in the order in which it sent them**. So to the
@@ -10,12 +10,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hence_wire::flow::SpareTime;
 use hence_wire::message::watch::Watch;
 use hence_wire::{Io, Moment, Peer};
 
-/// About five times what it takes to watch one.
-const PAUSE_A_LISTED_TAG: Duration = Duration::from_nanos(500);
-/// A busy relay pauses this many times as long. Its caches' ticks must not wait for lists, which nothing waits for.
+/// A listed tag must be earned by this much rest, which is about four times what it takes to watch one. Caches' ticks must not
+/// wait for lists.
+const REST_A_LISTED_TAG: Duration = Duration::from_nanos(500);
+/// A relay that never rests pauses this many times as long.
 const BUSY_PAUSES: u32 = 4;
 /// With a longer tick, a row that is pushed only with the next would too often be read first.
 const MAX_TICK_FOR_HELD_PUSHES: Duration = Duration::from_millis(10);
@@ -48,7 +50,8 @@ impl Deferred {
 pub struct Listers {
     /// With the size of its last piece. The oldest connection goes first, since a cache costs most until it has finished.
     waiting: BTreeMap<Peer, u32>,
-    next: Moment,
+    /// The relay tells it of each turn.
+    pub spare_time: SpareTime,
 }
 
 impl Listers {
@@ -59,12 +62,13 @@ impl Listers {
     /// Asks for the pieces that are due, and returns when the next is.
     pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
         while let Some(first) = self.waiting.first_entry() {
-            if io.now() < self.next {
-                return self.next;
+            let now = io.now();
+            if now < self.spare_time.due(now) {
+                return self.spare_time.due(now);
             }
             let (cache, tags) = first.remove_entry();
             io.send(cache, Watch::Listed.into());
-            self.next = io.now() + PAUSE_A_LISTED_TAG * tags * if io.is_busy() { BUSY_PAUSES } else { 1 };
+            self.spare_time.step(REST_A_LISTED_TAG * tags, BUSY_PAUSES, now);
         }
         Moment::NEVER
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use hence_cache::Cache;
 use hence_causal::{Time, rules};
 use hence_lattice::{Kind, Tag};
+use hence_wire::flow::SpareTime;
 use hence_wire::message::read::{Fill, Query, Unable};
 use hence_wire::message::watch::{Directory, Ranges, Watch};
 use hence_wire::shards::Shard;
@@ -27,8 +28,11 @@ const KEYS_A_HELD_CHANGE: usize = 4;
 const FORGET_WITHIN: Duration = Duration::from_millis(50);
 /// A turn looks at the relays only if something has happened to them or is due, or else after this long.
 const LOOK_WITHIN: Duration = Duration::from_millis(5);
-/// About twenty times what it takes to scan one. Nothing waits for a list, and a fleet's cache has little time to spare.
-const PAUSE_A_LISTED_KEY: Duration = Duration::from_micros(4);
+/// A listed key must be earned by this much rest, which is about three times what it takes to scan one. Until its list is in,
+/// a cache must look up every tag that the fleet writes, so a slow list costs more in all.
+const REST_A_LISTED_KEY: Duration = Duration::from_nanos(400);
+/// A cache that never rests pauses this many times as long.
+const BUSY_PAUSES: u32 = 10;
 
 /// Names a read whose keys are to be watched.
 #[derive(Default)]
@@ -49,7 +53,8 @@ pub struct Subscriptions {
     stale_watches: usize,
     /// When relays were last told what the cache has dropped.
     forgot: Moment,
-    next_list: Moment,
+    /// It paces the lists. The owner tells it of each turn.
+    pub spare_time: SpareTime,
     /// When the relays are next looked at, and when that must be even if there is no other reason for a turn.
     next_look: Moment,
     due: Moment,
@@ -285,7 +290,7 @@ impl Subscriptions {
             return;
         }
         self.look(busy, cache, io);
-        self.due = self.next_turn();
+        self.due = self.next_turn(now);
         self.next_look = if busy { self.due.min(now + LOOK_WITHIN) } else { Moment(0) };
     }
 
@@ -321,8 +326,8 @@ impl Subscriptions {
 
     /// Lists some more keys to one new relay, if that is due.
     fn list(&mut self, cache: &Cache, io: &mut dyn Io) {
-        let pause = if self.feeds.len() > 1 { PAUSE_A_LISTED_KEY } else { Duration::ZERO };
-        if io.now() < self.next_list || !self.feeds.iter().any(Subscription::may_list) {
+        let (rest, now) = (if self.feeds.len() > 1 { REST_A_LISTED_KEY } else { Duration::ZERO }, io.now());
+        if now < self.spare_time.due(now) || !self.feeds.iter().any(Subscription::may_list) {
             return;
         }
         // A zone's caches all move at once, and must not all begin with the same shard's relays.
@@ -332,7 +337,7 @@ impl Subscriptions {
             .get_or_insert_with(|| if count > 1 { io.random() as usize % count } else { 0 });
         if let Some(index) = (first..first + count).map(|it| it % count).find(|&it| self.feeds[it].may_list())
         {
-            self.next_list = io.now() + pause * self.feeds[index].list(cache, io) as u32;
+            self.spare_time.step(rest * self.feeds[index].list(cache, io) as u32, BUSY_PAUSES, now);
         }
     }
 
@@ -341,11 +346,15 @@ impl Subscriptions {
         self.due
     }
 
-    fn next_turn(&self) -> Moment {
+    fn next_turn(&self, now: Moment) -> Moment {
         if self.is_evicting() {
             return Moment(0);
         }
-        let list = if self.feeds.iter().any(Subscription::may_list) { self.next_list } else { Moment::NEVER };
+        let list = if self.feeds.iter().any(Subscription::may_list) {
+            self.spare_time.due(now)
+        } else {
+            Moment::NEVER
+        };
         self.feeds.iter().map(Subscription::next_turn).fold(list, Moment::min)
     }
 }

@@ -20,6 +20,8 @@ use crate::traffic::{MISSING, POSTS_A_COLD_PAGE, POSTS_A_MISS, RETURNING, Traffi
 
 /// As many as a real cache lists at a time.
 const LISTED_TAGS: usize = 8192;
+/// How many of a fleet's caches hold a written key, on average. An inbox is in one or two, and a busy counter in all.
+const HOLDERS: f64 = 4.0;
 
 /// A cache that only says what a real one would.
 #[derive(Default)]
@@ -199,7 +201,11 @@ impl StandIns {
                 ));
             }
             Message::Watch(Watch::Changes { frontier, .. }) => self.caches[cache].frontier = Some(*frontier),
-            Message::Watch(Watch::Written { .. }) => self.tell_relay(cache, Watch::Held(Vec::new())),
+            Message::Watch(Watch::Written { tags, .. }) => {
+                let share = HOLDERS / self.layout.map.with_role(Role::Cache).count() as f64;
+                let held = (0..tags.len() as u32).filter(|_| self.traffic.rng.f64() < share).collect();
+                self.tell_relay(cache, Watch::Held(held))
+            }
             Message::Watch(Watch::Subscribed { .. } | Watch::Listed) => {
                 let unlisted = &mut self.caches[cache].unlisted;
                 let tags = unlisted.split_off(unlisted.len().saturating_sub(LISTED_TAGS));

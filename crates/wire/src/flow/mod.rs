@@ -13,6 +13,7 @@ mod hop;
 mod leaky_bucket;
 mod naps;
 mod outliers;
+mod spare_time;
 mod timing;
 mod wakeups;
 
@@ -27,6 +28,7 @@ pub use hop::Hop;
 pub use leaky_bucket::LeakyBucket;
 pub use naps::Naps;
 pub use outliers::{EJECTION, Outliers};
+pub use spare_time::SpareTime;
 pub use timing::{OwnTurns, Timing, Transit};
 pub use wakeups::Wakeups;
 
