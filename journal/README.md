@@ -145,6 +145,8 @@ Begin with the first two.
 | [a-packed-history](a-packed-history.md) | Halving what a write costs a store |
 | [cheaper-misses](cheaper-misses.md) | Fewer packets and wake-ups for misses, and reads beside a stalled store or a refill |
 | [full-caches-and-cheaper-fills](full-caches-and-cheaper-fills.md) | Room matters more than the policy of eviction, and why a miss is still far from its floor |
+| [naps-in-a-fleet](naps-in-a-fleet.md) | Fewer wake-ups and trips to memory for a miss, and rounds of packets that gained nothing |
+| [losing-a-zones-relays](losing-a-zones-relays.md) | Replays that went through whole fan-outs, and lists that took minutes |
 | [reads-before-catching-up](reads-before-catching-up.md) | A store whose backlog kept its reads waiting |
 | [one-flow-control](one-flow-control.md) | Replacing all of those rules with one mechanism, and where it still fails |
 | [steering-by-queues](steering-by-queues.md) | Telling a queue from distance, and bursts and faults on separate machines |
