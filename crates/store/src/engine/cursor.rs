@@ -1,7 +1,7 @@
 //! Going through the rows of a table, or of a run, in order.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hence_lattice::{Place, Span};
@@ -14,62 +14,61 @@ use super::row::{BlockDecoder, Cell, RowKey};
 use super::table::Table;
 use super::version::Slice;
 
-/// About one block.
-const PREFETCHED_BYTES: usize = 1280;
-
-/// Where a table has the rows of one place, if it has any. Finding that reads no block.
-pub struct Location<'t> {
-    pub table: &'t Arc<Table>,
-    pub blocks: Blocks,
+/// Where a table has the rows of one place. Finding that reads no block.
+pub struct Location {
+    pub table: Arc<Table>,
+    segment: Arc<Segment>,
+    segment_number: usize,
+    block: usize,
+    /// Whether the place goes on in later blocks.
+    is_split: bool,
+    /// The block, once it has been read and checked.
+    body: OnceLock<Bytes>,
 }
 
-#[derive(Clone)]
-pub enum Blocks {
-    /// They are all in the block with this extent.
-    One(Range<u64>),
-    Several,
-}
-
-impl Blocks {
+impl Location {
     /// Looks for a place in a table's index, given the [first segment](Table::find) that may have it.
     #[inline]
-    pub fn find(table: &Table, number: usize, place: Place, reader: &Reader) -> Result<Option<Blocks>> {
-        Ok(first_block(table, number, place, reader)?.map(|(segment, block)| {
-            if segment.begins_by(block + 1, place) || table.begins_by(number + 1, place) {
-                return Blocks::Several;
-            }
-            let (start, extent) = (table.footer.blocks_offset(number), segment.extent(block..block + 1));
-            Blocks::One(start + extent.start..start + extent.end)
+    pub fn find(
+        table: &Arc<Table>,
+        segment_number: usize,
+        place: Place,
+        reader: &Reader,
+    ) -> Result<Option<Location>> {
+        if !table.begins_by(segment_number, place) {
+            return Ok(None);
+        }
+        let segment = table.segment(segment_number, reader)?;
+        let Some(block) = segment.block_of(place) else { return Ok(None) };
+        let is_split = segment.begins_by(block + 1, place) || table.begins_by(segment_number + 1, place);
+        Ok(Some(Location {
+            table: table.clone(),
+            segment,
+            segment_number,
+            block,
+            is_split,
+            body: OnceLock::new(),
         }))
     }
-}
 
-/// The segment with this number, and its first block that may have rows at a place.
-#[inline]
-fn first_block(
-    table: &Table,
-    number: usize,
-    place: Place,
-    reader: &Reader,
-) -> Result<Option<(Arc<Segment>, usize)>> {
-    if !table.begins_by(number, place) {
-        return Ok(None);
-    }
-    let segment = table.segment(number, reader)?;
-    Ok(segment.block_of(place).map(|block| (segment, block)))
-}
-
-impl Location<'_> {
     /// Stands at the first row of its place that is not below `key`, if there is one.
     pub fn seek(&self, key: RowKey, reader: &Reader) -> Result<Option<Cursor>> {
-        let body = match &self.blocks {
-            Blocks::One(extent) => reader.read_block(&self.table.file, extent.clone())?,
-            Blocks::Several => None,
-        };
-        // If the block is damaged, the index says whether that matters to this place.
-        let Some(body) = body else { return Cursor::seek(self.table, key, key.place, reader) };
-        Cursor { block: BlockDecoder::new(body), ..Cursor::before(self.table, None, (0, 0), key.place) }
-            .skip_to(key, reader)
+        if self.is_split {
+            return Cursor::seek(&self.table, key, key.place, reader);
+        }
+        let mut cursor =
+            Cursor::before(&self.table, self.segment.clone(), (self.segment_number, self.block), key.place);
+        match self.body.get() {
+            Some(body) => {
+                cursor.block = BlockDecoder::new(body.clone());
+                cursor.ahead = self.block + 1..self.block + 1;
+            }
+            None => {
+                cursor.begin_block(reader)?;
+                self.body.get_or_init(|| cursor.block.body().clone());
+            }
+        }
+        cursor.skip_to(key, reader)
     }
 }
 
@@ -80,8 +79,7 @@ pub struct Cursor {
     table: Arc<Table>,
     /// It stops after this place.
     last: Place,
-    /// `None` if it was given the one block that it needs.
-    segment: Option<Arc<Segment>>,
+    segment: Arc<Segment>,
     segment_number: usize,
     /// The blocks that have been read but not begun, and their bytes.
     ahead: Range<usize>,
@@ -101,13 +99,13 @@ impl Cursor {
             return Ok(None);
         }
         let block = segment.find(key);
-        Cursor::before(table, Some(segment), (segment_number, block), last).skip_to(key, reader)
+        Cursor::before(table, segment, (segment_number, block), last).skip_to(key, reader)
     }
 
     /// Stands before the first row of a block.
     fn before(
         table: &Arc<Table>,
-        segment: Option<Arc<Segment>>,
+        segment: Arc<Segment>,
         (segment_number, block): (usize, usize),
         last: Place,
     ) -> Cursor {
@@ -143,18 +141,17 @@ impl Cursor {
     }
 
     fn begin_block(&mut self, reader: &Reader) -> Result<bool> {
-        let Some(segment) = &mut self.segment else { return Ok(false) };
-        if self.ahead.start == segment.block_count() {
+        if self.ahead.start == self.segment.block_count() {
             if !self.table.begins_by(self.segment_number + 1, self.last) {
                 return Ok(false);
             }
-            *segment = self.table.segment(self.segment_number + 1, reader)?;
+            self.segment = self.table.segment(self.segment_number + 1, reader)?;
             self.segment_number += 1;
             self.ahead = 0..0;
         }
         let start = self.table.footer.blocks_offset(self.segment_number);
         if self.ahead.is_empty() {
-            let first = self.ahead.start;
+            let (segment, first) = (&self.segment, self.ahead.start);
             let is_wanted = |block: &usize| {
                 let Range { start, end } = segment.extent(first..*block);
                 end - start <= reader.readahead() && segment.begins_by(*block, self.last)
@@ -164,22 +161,18 @@ impl Cursor {
             self.ahead_bytes = reader.read(&self.table.file, start + extent.start..start + extent.end)?;
             self.ahead.end = last + 1;
         }
-        let offset = start + segment.extent(self.ahead.clone()).start;
+        let offset = start + self.segment.extent(self.ahead.clone()).start;
         self.ahead.start += 1;
         self.block =
             BlockDecoder::new(take_frame(&mut self.ahead_bytes, offset).ok_or_else(|| self.damage())?);
         // A merge has read ahead in all its runs, which is more than the processor's cache holds.
-        hence_lattice::prefetch_whole(&self.ahead_bytes[..self.ahead_bytes.len().min(PREFETCHED_BYTES)]);
+        self.ahead_bytes.chunks(256).take(5).for_each(hence_lattice::prefetch);
         Ok(true)
     }
 
     #[cold]
     fn damage(&self) -> super::Fault {
-        let own = || Span { first: self.last, last: self.last }.into();
-        self.table.damage(
-            self.segment.as_ref().map_or_else(own, |it| it.places_in(self.ahead.start - 1)),
-            "a block",
-        )
+        self.table.damage(self.segment.places_in(self.ahead.start - 1), "a block")
     }
 
     /// The number of its table's file.
@@ -225,9 +218,7 @@ impl Cursor {
 /// Goes backwards through the parts that one table has of a key. A block can only be decoded forwards, so it holds a
 /// cursor for each part that is left in the current one.
 pub struct PartsDown<'a> {
-    table: &'a Arc<Table>,
-    /// The segment and the block in which the key's place begins.
-    first: (usize, usize),
+    location: &'a Location,
     /// It has only the parts that are below this one.
     below: RowKey<'a>,
     /// The segment and the block to read next, if any may have more.
@@ -237,17 +228,16 @@ pub struct PartsDown<'a> {
 
 impl<'a> PartsDown<'a> {
     /// Stands at the last part that is below this one, if there is any.
-    pub fn new(table: &'a Arc<Table>, below: RowKey<'a>, reader: &Reader) -> Result<PartsDown<'a>> {
-        let mut parts = PartsDown { table, first: (0, 0), below, next: None, rows: Vec::new() };
-        let number = table.find(RowKey::first_at(below.place));
-        let Some((_, block)) = first_block(table, number, below.place, reader)? else { return Ok(parts) };
-        parts.first = (number, block);
-        let number = table.find(below);
-        let number = number - usize::from(!table.begins_by(number, below.place));
-        let segment = table.segment(number, reader)?;
-        let block = segment.find(below);
-        parts.next =
-            Some((number, block.saturating_sub(usize::from(!segment.begins_by(block, below.place)))));
+    pub fn new(location: &'a Location, below: RowKey<'a>, reader: &Reader) -> Result<PartsDown<'a>> {
+        let (table, mut next) = (&location.table, (location.segment_number, location.block));
+        if location.is_split {
+            let number = table.find(below);
+            let number = number - usize::from(!table.begins_by(number, below.place));
+            let segment = table.segment(number, reader)?;
+            let block = segment.find(below);
+            next = (number, block.saturating_sub(usize::from(!segment.begins_by(block, below.place))));
+        }
+        let mut parts = PartsDown { location, below, next: Some(next), rows: Vec::new() };
         parts.advance(reader).map(|()| parts)
     }
 
@@ -258,15 +248,15 @@ impl<'a> PartsDown<'a> {
     /// Moves to the part before.
     pub fn advance(&mut self, reader: &Reader) -> Result<()> {
         self.rows.pop();
-        let PartsDown { table, first, below, .. } = *self;
-        let head = RowKey { part: None, ..below };
+        let (Location { table, segment_number, block, .. }, below) = (self.location, self.below);
+        let (first, head) = ((*segment_number, *block), RowKey { part: None, ..below });
         while let Some((number, block)) = self.next.take_if(|_| self.rows.is_empty()) {
             let segment = table.segment(number, reader)?;
             let block = block.min(segment.block_count().saturating_sub(1));
             let previous =
                 || block.checked_sub(1).map_or_else(|| (number - 1, usize::MAX), |it| (number, it));
             self.next = ((number, block) > first).then(previous);
-            let mut row = Cursor::before(table, Some(segment), (number, block), below.place);
+            let mut row = Cursor::before(table, segment, (number, block), below.place);
             row.begin_block(reader)?;
             while row.block.advance().map_err(|_| row.damage())? && row.key() < below {
                 match row.key() > head {

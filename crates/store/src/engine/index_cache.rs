@@ -2,7 +2,7 @@
 //!
 //! A lookup needs a segment of every run, and to find one in a shared cache takes a lock and four trips to memory.
 //! So a table **pins** the segments that are read while there is room, for as long as it lives. Half of the memory
-//! is for those, and the other half is a cache of the rest. Tables' locators may take most of the first half, and then need no segments.
+//! is for those, and the other half is a cache of the rest. Tables' filters may take a quarter of it first.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,11 +12,11 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
+use super::filter::{Filter, Probe};
 use super::index::Segment;
-use super::locator::{Locator, LocatorBuilder};
 
-/// Locators take at most this part of the memory.
-const LOCATORS_SHARE: f64 = 0.4;
+/// Filters take at most this part of the memory.
+const FILTERS_SHARE: u64 = 4;
 
 /// The number of a table, and of a segment in it.
 type SegmentId = (u64, usize);
@@ -25,9 +25,9 @@ type SegmentId = (u64, usize);
 pub struct IndexCache {
     unpinned: Cache<SegmentId, Arc<Segment>, ByWeight, FxBuildHasher>,
     capacity: AtomicU64,
-    /// Locators count as pinned too.
+    /// Filters count as pinned too.
     pinned_bytes: AtomicU64,
-    locator_bytes: AtomicU64,
+    filter_bytes: AtomicU64,
 }
 
 /// Has the cache count bytes.
@@ -50,7 +50,7 @@ impl IndexCache {
             unpinned: Cache::with_options(options, ByWeight, FxBuildHasher, Default::default()),
             capacity: AtomicU64::new(bytes),
             pinned_bytes: AtomicU64::new(0),
-            locator_bytes: AtomicU64::new(0),
+            filter_bytes: AtomicU64::new(0),
         }
     }
 
@@ -71,31 +71,28 @@ pub struct Segments {
     cache: Arc<IndexCache>,
     table: u64,
     pinned: Box<[OnceLock<Arc<Segment>>]>,
-    locator: Option<Locator>,
+    filter: Option<Filter>,
 }
 
 impl Segments {
     /// Begins with none of the table's `count` segments.
     pub fn new(cache: Arc<IndexCache>, table: u64, count: usize) -> Segments {
-        Segments { cache, table, pinned: (0..count).map(|_| OnceLock::new()).collect(), locator: None }
+        Segments { cache, table, pinned: (0..count).map(|_| OnceLock::new()).collect(), filter: None }
     }
 
-    /// Gives the table a locator, if there is room. The cache makes way for it at the next commit.
-    pub fn add_locator(&mut self, builder: LocatorBuilder) {
-        let (cache, weight) = (&self.cache, builder.weight());
-        let room = (cache.capacity.load(Relaxed) as f64 * LOCATORS_SHARE) as u64;
-        if cache.locator_bytes.load(Relaxed) + weight <= room
-            && let Some(locator) = builder.finish()
-        {
-            cache.locator_bytes.fetch_add(weight, Relaxed);
+    /// Gives the table a filter of these keys, if there is room. The cache makes way for it at the next commit.
+    pub fn add_filter(&mut self, keys: &[Probe]) {
+        let (cache, weight) = (&self.cache, Filter::weight_for(keys.len()));
+        if cache.filter_bytes.load(Relaxed) + weight <= cache.capacity.load(Relaxed) / FILTERS_SHARE {
+            cache.filter_bytes.fetch_add(weight, Relaxed);
             cache.pinned_bytes.fetch_add(weight, Relaxed);
-            self.locator = Some(locator);
+            self.filter = Some(Filter::new(keys));
         }
     }
 
     #[inline]
-    pub fn locator(&self) -> Option<&Locator> {
-        self.locator.as_ref()
+    pub fn filter(&self) -> Option<&Filter> {
+        self.filter.as_ref()
     }
 
     /// The memory that it takes with no segments.
@@ -133,8 +130,8 @@ impl Segments {
 
 impl Drop for Segments {
     fn drop(&mut self) {
-        let weight = self.locator.as_ref().map_or(0, Locator::weight);
-        self.cache.locator_bytes.fetch_sub(weight, Relaxed);
+        let weight = self.filter.as_ref().map_or(0, Filter::weight);
+        self.cache.filter_bytes.fetch_sub(weight, Relaxed);
         self.cache.pinned_bytes.fetch_sub(weight, Relaxed);
         for (number, pinned) in self.pinned.iter().enumerate() {
             self.cache.unpinned.remove(&(self.table, number));

@@ -21,11 +21,11 @@
 mod cursor;
 mod directory;
 mod files;
+mod filter;
 mod handles;
 mod index;
 mod index_cache;
 mod kept;
-mod locator;
 mod manifest;
 mod memory;
 pub mod pack;

@@ -332,6 +332,11 @@ impl BlockDecoder {
         BlockDecoder { body, ..BlockDecoder::default() }
     }
 
+    /// The block that it goes through.
+    pub fn body(&self) -> &Bytes {
+        &self.body
+    }
+
     /// Moves to the next row, and returns whether there is one.
     #[inline]
     pub fn advance(&mut self) -> Result<bool> {

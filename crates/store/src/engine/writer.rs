@@ -9,8 +9,8 @@ use hence_lattice::spans::Spans;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{Claim, DataFile, Folder, file_name, read_together};
+use super::filter::Probe;
 use super::index::SegmentBuilder;
-use super::locator::LocatorBuilder;
 use super::pack::{begin_frame, end_frame, padding, put_twice};
 use super::roster::{MAX_IDS, Roster};
 use super::row::{Blob, BlockEncoder, Cell, RowKey};
@@ -28,7 +28,7 @@ pub struct RunWriter {
     sizes: Sizes,
     /// Blobs in these files are copied to a new one. Others stay where they are.
     pub relocated: BTreeSet<u64>,
-    /// Whether its run lies over others. Each table then gets a locator, and its roster is saved beside it. Those are of no
+    /// Whether its run lies over others. Each table then gets a filter, and its roster is saved beside it. Those are of no
     /// use in the oldest run, which has nearly every id.
     pub is_over_others: bool,
     encoder: BlockEncoder,
@@ -40,7 +40,7 @@ struct TableWriter {
     file: Appender,
     footer: Footer,
     roster: Roster,
-    locator: LocatorBuilder,
+    keys: Vec<Probe>,
     segment: SegmentBuilder,
     /// Where the current block begins in the buffer, and how large it may grow within one id.
     block: Option<(usize, usize)>,
@@ -136,8 +136,8 @@ impl RunWriter {
         if self.is_over_others || table.roster.ids() <= MAX_IDS {
             table.roster.push(key.place);
         }
-        if self.is_over_others {
-            table.locator.note(key);
+        if self.is_over_others && table.keys.last() != Some(&Probe::of(key)) {
+            table.keys.push(Probe::of(key));
         }
         table.footer.has_resets |= key.resets;
         if !key.life.is_empty() {
@@ -195,7 +195,7 @@ impl RunWriter {
         let (file, cache) = (table.file.finish()?, self.shared.cache.clone());
         let mut written = Table::new(file, table.footer, blob_files, roster, checksum, cache);
         if self.is_over_others {
-            written.add_locator(table.locator);
+            written.add_filter(&table.keys);
         }
         self.tables.push(Arc::new(written));
         Ok(())
@@ -220,15 +220,14 @@ impl RunWriter {
 
 impl TableWriter {
     fn new(file: Appender) -> TableWriter {
-        let (footer, roster, locator, segment, block, blobs, referred) = Default::default();
-        TableWriter { file, footer, roster, locator, segment, block, blobs, referred }
+        let (footer, roster, keys, segment, block, blobs, referred) = Default::default();
+        TableWriter { file, footer, roster, keys, segment, block, blobs, referred }
     }
 
     fn end_block(&mut self, encoder: &mut BlockEncoder) -> Result<()> {
         let (start, _) = self.block.take().expect("a table that is being written has a block begun");
         let offset = self.file.offset(start);
         end_frame(&mut self.file.buffer, start, offset);
-        self.locator.end_block(offset..self.file.end());
         let blocks_offset = self.footer.segments.last().map_or(0, |previous| previous.extent.end);
         self.segment.end_block(self.file.end() - blocks_offset, encoder.last());
         encoder.restart();

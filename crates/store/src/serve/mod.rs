@@ -281,7 +281,7 @@ impl Server {
             }
             if (index - first).is_multiple_of(WANTS_AHEAD) {
                 let ahead = &wants[index..wants.len().min(index + WANTS_AHEAD)];
-                reader.prefetch_locators(
+                reader.prefetch_filters(
                     ahead.chunk_by(|a, b| a.key.id == b.key.id).map(|it| span_of(&it[0]).first),
                 );
                 history.prefetch(ahead.iter().map(|want| &want.key));
