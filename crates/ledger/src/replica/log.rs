@@ -400,6 +400,14 @@ impl Log {
         time > self.recent_after
     }
 
+    /// The weight of the entries that [`Log::read`] has just returned. It goes through their ids only if it has not before.
+    pub fn weigh(&self, entries: &[Arc<Entry>]) -> usize {
+        match entries.first().map(|first| first.time()).filter(|&first| self.is_in_memory(first)) {
+            Some(first) => self.recent_from(Time(first.0 - 1)).take(entries.len()).map(|it| it.weight).sum(),
+            None => entries.iter().map(|entry| entry.weight()).sum(),
+        }
+    }
+
     fn recent_from(&self, after: Time) -> impl Iterator<Item = &Recent> {
         self.recent.range(self.recent.partition_point(|it| it.time <= after)..)
     }

@@ -158,7 +158,7 @@ impl Replica {
         );
         for held in self.log.held(stretch).collect::<Vec<_>>() {
             let (entries, through) = self.log.read(held, usize::MAX, cx.files)?;
-            self.receipts.add(Stretch { through, ..held }, &entries, cx);
+            self.receipts.add(Stretch { through, ..held }, &entries, self.log.weigh(&entries), cx);
         }
         Ok(())
     }

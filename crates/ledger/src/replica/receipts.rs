@@ -147,17 +147,17 @@ impl Receipts {
     }
 
     /// Takes the receipts of all the entries that were saved in a stretch.
-    pub fn add(&mut self, stretch: Stretch, entries: &[Arc<Entry>], cx: &mut Context) {
+    pub fn add(&mut self, stretch: Stretch, entries: &[Arc<Entry>], weight: usize, cx: &mut Context) {
         self.skip_to(stretch.after, cx);
         let open = &mut self.open;
         open.stretch.through = stretch.through;
+        open.log_bytes += weight as u64;
         open.since.get_or_insert_with(|| cx.now());
         for entry in entries {
             let receipt = entry.receipt();
             open.claims.insert(receipt.claim.key, open.receipts.len());
             open.guards.extend(receipt.guard.map(|guard| (guard, open.receipts.len())));
             open.bytes += receipt.weight() + REFERENCE_WEIGHT * receipt.token.references().len();
-            open.log_bytes += entry.weight() as u64;
             open.receipts.push(receipt);
         }
         if open.bytes >= cx.tuning.table_bytes || open.log_bytes >= 2 * cx.tuning.segment_bytes {
