@@ -7,7 +7,7 @@
 use hence_causal::Stamp;
 use hence_disk::budget;
 use hence_lattice::feed::Append;
-use hence_lattice::{Family, Json, Kind, Op, Order, Place, Text, prefetch};
+use hence_lattice::{Family, Json, Kind, Op, Order, Place, Text, prefetch, prefetch_whole};
 
 use crate::fold::Backlog;
 use crate::history::{Change, Touch};
@@ -152,7 +152,7 @@ impl<'a> Pile<'a> {
         let slot = |entry: &Entry| (entry.order >> (u32::BITS - bits)) as usize;
         let (mut next, mut total) = (vec![0u32; 1 << bits], 0);
         for (at, sheet) in self.full.iter().chain([&self.last]).enumerate() {
-            self.full.get(at + 1).into_iter().flat_map(|next| next.chunks(8)).for_each(prefetch);
+            self.full.get(at + 1).into_iter().for_each(|next| prefetch_whole(&next[..]));
             sheet.iter().for_each(|entry| next[slot(entry)] += 1);
         }
         next.iter_mut().for_each(|next| total += std::mem::replace(next, total));

@@ -14,6 +14,9 @@ use super::row::{BlockDecoder, Cell, RowKey};
 use super::table::Table;
 use super::version::Slice;
 
+/// About one block.
+const PREFETCHED_BYTES: usize = 1280;
+
 /// Where a table has the rows of one place. Finding that reads no block.
 pub struct Location {
     pub table: Arc<Table>,
@@ -166,7 +169,7 @@ impl Cursor {
         self.block =
             BlockDecoder::new(take_frame(&mut self.ahead_bytes, offset).ok_or_else(|| self.damage())?);
         // A merge has read ahead in all its runs, which is more than the processor's cache holds.
-        self.ahead_bytes.chunks(256).take(5).for_each(hence_lattice::prefetch);
+        hence_lattice::prefetch_whole(&self.ahead_bytes[..self.ahead_bytes.len().min(PREFETCHED_BYTES)]);
         Ok(true)
     }
 

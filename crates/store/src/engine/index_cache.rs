@@ -12,7 +12,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
-use super::filter::{Filter, Probe};
+use super::filter::{Filter, FilterBuilder};
 use super::index::Segment;
 
 /// Filters take at most this part of the memory.
@@ -80,13 +80,13 @@ impl Segments {
         Segments { cache, table, pinned: (0..count).map(|_| OnceLock::new()).collect(), filter: None }
     }
 
-    /// Gives the table a filter of these keys, if there is room. The cache makes way for it at the next commit.
-    pub fn add_filter(&mut self, keys: &[Probe]) {
-        let (cache, weight) = (&self.cache, Filter::weight_for(keys.len()));
+    /// Gives the table a filter, if there is room. The cache makes way for it at the next commit.
+    pub fn add_filter(&mut self, builder: FilterBuilder) {
+        let (cache, weight) = (&self.cache, builder.weight());
         if cache.filter_bytes.load(Relaxed) + weight <= cache.capacity.load(Relaxed) / FILTERS_SHARE {
             cache.filter_bytes.fetch_add(weight, Relaxed);
             cache.pinned_bytes.fetch_add(weight, Relaxed);
-            self.filter = Some(Filter::new(keys));
+            self.filter = Some(builder.finish());
         }
     }
 

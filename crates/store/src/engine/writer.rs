@@ -9,7 +9,7 @@ use hence_lattice::spans::Spans;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{Claim, DataFile, Folder, file_name, read_together};
-use super::filter::Probe;
+use super::filter::FilterBuilder;
 use super::index::SegmentBuilder;
 use super::pack::{begin_frame, end_frame, padding, put_twice};
 use super::roster::{MAX_IDS, Roster};
@@ -40,7 +40,7 @@ struct TableWriter {
     file: Appender,
     footer: Footer,
     roster: Roster,
-    keys: Vec<Probe>,
+    filter: FilterBuilder,
     segment: SegmentBuilder,
     /// Where the current block begins in the buffer, and how large it may grow within one id.
     block: Option<(usize, usize)>,
@@ -136,8 +136,8 @@ impl RunWriter {
         if self.is_over_others || table.roster.ids() <= MAX_IDS {
             table.roster.push(key.place);
         }
-        if self.is_over_others && table.keys.last() != Some(&Probe::of(key)) {
-            table.keys.push(Probe::of(key));
+        if self.is_over_others {
+            table.filter.note(key);
         }
         table.footer.has_resets |= key.resets;
         if !key.life.is_empty() {
@@ -195,7 +195,7 @@ impl RunWriter {
         let (file, cache) = (table.file.finish()?, self.shared.cache.clone());
         let mut written = Table::new(file, table.footer, blob_files, roster, checksum, cache);
         if self.is_over_others {
-            written.add_filter(&table.keys);
+            written.add_filter(table.filter);
         }
         self.tables.push(Arc::new(written));
         Ok(())
@@ -220,8 +220,8 @@ impl RunWriter {
 
 impl TableWriter {
     fn new(file: Appender) -> TableWriter {
-        let (footer, roster, keys, segment, block, blobs, referred) = Default::default();
-        TableWriter { file, footer, roster, keys, segment, block, blobs, referred }
+        let (footer, roster, filter, segment, block, blobs, referred) = Default::default();
+        TableWriter { file, footer, roster, filter, segment, block, blobs, referred }
     }
 
     fn end_block(&mut self, encoder: &mut BlockEncoder) -> Result<()> {

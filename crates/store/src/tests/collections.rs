@@ -137,3 +137,35 @@ fn a_few_changes_do_not_scan_all_the_removed_elements_between_them() {
     assert!(stored::<Json>(&engine, Kind::Map).keys().eq(&left));
     assert!(stored::<Adds>(&engine, Kind::Set).keys().eq(&left));
 }
+
+#[test]
+fn an_element_of_a_busy_map_is_read_from_no_run_that_lacks_it() {
+    let disk = MemoryDisk::default();
+    let engine = open(&disk);
+    let put = |time: u64, numbers: std::ops::Range<u64>| {
+        let changes =
+            Vec::from_iter(numbers.map(|number| (name(number), Some(time.to_string().as_str().into()))));
+        fold_into(&engine, &[record(Time(time), &changes)]);
+    };
+    // The bytes that it takes to read 20 elements, each by itself.
+    let cost = |numbers: std::ops::Range<u64>, expected: &str| {
+        let before = disk.counts().bytes_read;
+        for name in numbers.map(name) {
+            let (reader, head) = (
+                Reader::new(engine.version().rows(), Mode::Waiting),
+                RowKey::head(Place::of("id"), family(Kind::Map), "id"),
+            );
+            assert_eq!(
+                reader.get(head.with_part(name.as_bytes())).unwrap().unwrap()[1..],
+                *expected.as_bytes()
+            );
+        }
+        disk.counts().bytes_read - before
+    };
+    put(1, 0..NAMES);
+    let [_, alone] = [(); 2].map(|()| cost(0..20, "1"));
+    (2..22).for_each(|time| put(time, 100 * time..100 * time + 20));
+    let under_others = cost(0..20, "1");
+    assert!(under_others < 2 * alone, "it read {under_others} bytes, and {alone} with one run");
+    cost(500..520, "5");
+}

@@ -44,6 +44,7 @@ pub fn fold_backlog(engine: &Engine, backlog: Backlog, base: Time, horizon: Time
 /// Commits the rows that `write` gives, as a fold up to `base`.
 pub fn add_run<T>(engine: &Engine, base: Time, write: impl FnOnce(&mut Sink) -> Result<T>) -> T {
     let (whole, mut writer) = (Spans::from(Span::ALL), engine.writer());
+    writer.is_over_others = !engine.version().runs.is_empty();
     let outcome = write(&mut |key, cell| writer.push(key, cell));
     let slices = writer.finish(&whole).unwrap();
     let checkpoint = Checkpoint {
