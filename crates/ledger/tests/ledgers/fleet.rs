@@ -14,12 +14,12 @@ use crate::client::attempt;
 use crate::cluster::{Cluster, millis, seconds};
 
 const STEP: Duration = millis(5);
-const STEPS_A_WRITE: u64 = 8;
 
 struct Fleet {
     cluster: Cluster,
     executor: Address,
     steps: u64,
+    steps_a_write: u64,
     /// When each write that is not yet saved began, and whom it was last sent to.
     unsaved: BTreeMap<u64, (LedgerId, Duration, Option<NodeId>)>,
     waits: Vec<Duration>,
@@ -41,7 +41,8 @@ impl Fleet {
         cluster.world.run_for(seconds(6 * ledgers as u64));
         let executor = cluster.world.add_probe("executor");
         let (unsaved, waits, stolen, shared_for) = Default::default();
-        let mut fleet = Fleet { cluster, executor, steps: 0, unsaved, waits, stolen, shared_for };
+        let mut fleet =
+            Fleet { cluster, executor, steps: 0, steps_a_write: 8, unsaved, waits, stolen, shared_for };
         fleet.run_for(seconds(3));
         fleet
     }
@@ -103,7 +104,8 @@ impl Fleet {
             }
         }
         self.steps += 1;
-        for ledger in (0..leaders.len() as LedgerId).filter(|_| self.steps.is_multiple_of(STEPS_A_WRITE)) {
+        for ledger in (0..leaders.len() as LedgerId).filter(|_| self.steps.is_multiple_of(self.steps_a_write))
+        {
             self.unsaved.insert(self.steps * 1000 + u64::from(ledger), (ledger, now, None));
         }
         for (&id, &mut (ledger, _, ref mut sent_to)) in &mut self.unsaved {
@@ -144,6 +146,17 @@ fn a_leader_that_lags_stays_if_every_other_node_leads() {
     fleet.steal(fleet.leaders()[0], 70);
     fleet.run_for(seconds(20));
     assert_eq!(fleet.shared_for, Duration::ZERO);
+}
+
+#[test]
+fn many_ledgers_keep_their_leaders_apart_before_the_load_comes() {
+    let mut fleet = Fleet::new(2, 10, 10);
+    // No ledger is loaded, once the writes so far have been forgotten.
+    fleet.steps_a_write = 100;
+    fleet.run_for(seconds(15));
+    (0..3).for_each(|ledger| fleet.steal(fleet.leaders()[ledger], 70));
+    fleet.run_for(seconds(40));
+    assert!(!fleet.has_a_shared_leader(), "{:?}", fleet.leaders());
 }
 
 #[test]
