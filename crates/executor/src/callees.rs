@@ -10,7 +10,7 @@ use hence_wire::flow::Hop;
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Moment, Peer, Table, TableSet};
 
-/// Most calls return sooner than this, and cost no ping.
+/// A call that returns sooner than this, or than two usual round trips, costs no ping.
 const PING_AFTER: Duration = Duration::from_millis(30);
 /// However quick the round trips have been, a healthy callee may be in a long step, or briefly without a core.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -104,9 +104,10 @@ impl Callees {
     /// Pings those that owe an answer and are silent, and forgets those of which nothing is expected.
     pub fn watch(&mut self, owing: &TableSet<Address>, io: &mut dyn Io) {
         let (now, timeout) = (io.now(), self.hop.timeout());
+        let patience = PING_AFTER.max(2 * self.hop.round_trip());
         self.known.retain(|address, callee| {
             let owes = owing.contains(address);
-            if owes && now.since(callee.silent_since) > PING_AFTER {
+            if owes && now.since(callee.silent_since) > patience {
                 callee.ping(*address, timeout, io);
             }
             owes || callee.pinged.is_some() || callee.is_lost
