@@ -24,8 +24,9 @@ const MIN_GROUPS: usize = 4;
 const MAX_TICKS_APART: usize = 2;
 /// A request waits until its machine's cache has reached the floor, and the more caches there are, the later is the last. So
 /// floors trail by this much more for each gateway beyond `MIN_GROUPS`: a few barriers wait, so that many reads need not.
-const CACHE_LAG_A_GATEWAY: Duration = Duration::from_millis(2);
-const MAX_CACHE_LAG: Duration = Duration::from_millis(40);
+/// See journal/floors-that-caches-have-reached.md.
+const CACHE_LAG_A_GATEWAY: Duration = Duration::from_millis(12);
+const MAX_CACHE_LAG: Duration = Duration::from_millis(200);
 
 /// The ways to a gateway.
 #[derive(Clone, Copy)]
