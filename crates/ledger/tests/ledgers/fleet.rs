@@ -217,7 +217,7 @@ fn a_leader_whose_own_link_is_slow_does_not_blame_one_backup_after_another() {
 /// Here a table holds one write, and takes a round trip of 4 ms to copy, as one of 15,000 receipts does on real disks.
 fn time_to_leave(place: usize, tables: u64) -> Duration {
     let mut fleet = Fleet::with_tuning(1, 6, 1, Tuning { table_bytes: 1, ..Tuning::default() });
-    fleet.run_for(STEP * (STEPS_A_WRITE * tables - fleet.steps) as u32);
+    fleet.run_for(STEP * (fleet.steps_a_write * tables - fleet.steps) as u32);
     let hosts = fleet.cluster.hosts.clone();
     for (&from, &to) in hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to))) {
         fleet.cluster.world.set_delay(from, to, Duration::from_micros(1900)..Duration::from_micros(2100));
