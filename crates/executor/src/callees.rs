@@ -10,7 +10,7 @@ use hence_wire::flow::Hop;
 use hence_wire::message::invoke::Invoke;
 use hence_wire::{Address, Io, Moment, Peer, Table, TableSet};
 
-/// A call that returns sooner than this, or than two usual round trips, costs no ping.
+/// A call that returns sooner than this, or than twice the usual time, costs no ping.
 const PING_AFTER: Duration = Duration::from_millis(30);
 /// However quick the round trips have been, a healthy callee may be in a long step, or briefly without a core.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -41,13 +41,15 @@ impl Callee {
 pub struct Callees {
     /// One estimate serves for all, since in a large fleet each callee is called too seldom for its own.
     hop: Hop,
+    /// A moving average of how long callees are silent for. A freeze counts as [`MIN_TIMEOUT`].
+    usual_silence: Duration,
     /// Those that owe an answer or a pong, and those that were lost.
     known: Table<Address, Callee>,
 }
 
 impl Callees {
     pub fn new() -> Callees {
-        Callees { hop: Hop::new(MIN_TIMEOUT), known: Table::default() }
+        Callees { hop: Hop::new(MIN_TIMEOUT), usual_silence: Duration::ZERO, known: Table::default() }
     }
 
     /// Notes that an answer is expected from this executor.
@@ -61,6 +63,8 @@ impl Callees {
         let is_sample = !self.is_suspect(address, now) || is_awaited();
         let Some(callee) = self.known.get_mut(&address) else { return };
         if is_sample {
+            let silence = now.since(callee.silent_since).min(MIN_TIMEOUT);
+            self.usual_silence = (7 * self.usual_silence + silence) / 8;
             self.hop.measure(now.since(callee.pinged.unwrap_or(callee.silent_since)));
         }
         *callee = Callee { silent_since: now, has_spoken: true, ..Callee::default() };
@@ -104,7 +108,7 @@ impl Callees {
     /// Pings those that owe an answer and are silent, and forgets those of which nothing is expected.
     pub fn watch(&mut self, owing: &TableSet<Address>, io: &mut dyn Io) {
         let (now, timeout) = (io.now(), self.hop.timeout());
-        let patience = PING_AFTER.max(2 * self.hop.round_trip());
+        let patience = PING_AFTER.max(2 * self.usual_silence);
         self.known.retain(|address, callee| {
             let owes = owing.contains(address);
             if owes && now.since(callee.silent_since) > patience {

@@ -178,6 +178,18 @@ fn a_quick_call_costs_no_ping_and_a_short_pause_no_hedge() {
 }
 
 #[test]
+fn calls_that_all_take_long_soon_cost_no_pings() {
+    let mut middle = Middle::new();
+    middle.silent.push(middle.choices[0]);
+    for call in 0..20 {
+        middle.run(60);
+        middle.answer(call, Ok(wrote(0)));
+        middle.call(1);
+    }
+    assert!(middle.pings < 10, "{} pings", middle.pings);
+}
+
+#[test]
 fn either_attempt_may_answer_and_only_its_writes_count() {
     for winner in 0..2 {
         let mut middle = Middle::hedged();
