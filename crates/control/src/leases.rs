@@ -326,7 +326,9 @@ impl Leases {
             let is_awaited =
                 self.awaits_between(self.floor, self.frontier) || self.awaited_in_rounds > self.floor;
             let ticks = if is_awaited { TRAILING_TICKS_FOR_A_BARRIER } else { TRAILING_TICKS };
-            let ripe = came + tick.mul_f32(ticks) + rounds::cache_lag(self.holders.gateways());
+            let ripe = came
+                + tick.mul_f32(ticks)
+                + rounds::cache_lag(self.holders.gateways(), self.holders.direct());
             if now < ripe {
                 return if is_awaited { ripe } else { Moment::NEVER };
             }

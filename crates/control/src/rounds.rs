@@ -27,6 +27,8 @@ const MAX_TICKS_APART: usize = 2;
 /// See journal/floors-that-caches-have-reached.md.
 const CACHE_LAG_A_GATEWAY: Duration = Duration::from_millis(12);
 const MAX_CACHE_LAG: Duration = Duration::from_millis(200);
+/// A barrier waits this out and then the lease of any gateway that has died meanwhile. Brokers are there to keep that sum short.
+const MAX_CACHE_LAG_WITH_BROKERS: Duration = Duration::from_millis(40);
 
 /// The ways to a gateway.
 #[derive(Clone, Copy)]
@@ -41,9 +43,10 @@ pub fn are_grouped(gateways: usize) -> bool {
     gateways > MIN_GROUPS
 }
 
-/// How much longer floors trail the frontier, with so many gateways.
-pub fn cache_lag(gateways: usize) -> Duration {
-    (CACHE_LAG_A_GATEWAY * gateways.saturating_sub(MIN_GROUPS) as u32).min(MAX_CACHE_LAG)
+/// How much longer floors trail the frontier, with so many gateways, of which some are `direct` holders.
+pub fn cache_lag(gateways: usize, direct: usize) -> Duration {
+    let most = if direct < gateways { MAX_CACHE_LAG_WITH_BROKERS } else { MAX_CACHE_LAG };
+    (CACHE_LAG_A_GATEWAY * gateways.saturating_sub(MIN_GROUPS) as u32).min(most)
 }
 
 fn hash(address: Address) -> u64 {
