@@ -85,3 +85,8 @@ Hence took 375 µs a request: executors 180, caches 61, stores 45, HTTP 35, gate
 | 0 to 120 s | 3.7 | While idle, the ledgers had left seven nodes that lagged, so 20 leaders were on 13. Parting them under load took 220 s |
 | 120 to 400 s | 3.2 | Slow hosts, and leaders whose tunnels were full |
 | 400 to 600 s | 40.3 | Caches' threads were up to 83% busy moving shards, and their executors stood still for seconds. Two ledger nodes also began to stall at 440 s, and 26 seals followed |
+
+## What makes a round trip slow
+
+**The question, written before the machines were borrowed.** Is it a serving machine's packets, or its threads' waits for cores? On 16 serving machines near their limit, in turns, what do fewer probes, fewer pings, no pinning and other windows each gain?
+One machine has no tunnel, so it cannot say.

@@ -30,11 +30,11 @@ pub fn millis(time: Duration) -> f32 {
     time.as_secs_f32() * 1e3
 }
 
-/// Reads a `Server-Timing` header. Steps that took no time are left out.
+/// Reads a `Server-Timing` header.
 pub fn parse(header: &str) -> Vec<(String, f32)> {
     let step = |entry: &str| {
         let (name, millis) = entry.trim().split_once(";dur=")?;
-        Some((name.to_owned(), millis.parse().ok().filter(|&millis| millis > 0.0)?))
+        Some((name.to_owned(), millis.parse().ok()?))
     };
     header.split(',').filter_map(step).collect()
 }

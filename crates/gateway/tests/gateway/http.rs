@@ -189,6 +189,22 @@ fn answers_are_as_the_contract_says() {
 }
 
 #[test]
+fn only_a_sampled_call_with_the_apps_key_is_told_where_its_time_went() {
+    let timing = |flags: &str, credential: &str| {
+        let header = format!("traceparent: 00-{:032}-{:016}-{flags}\r\n", 1, 1);
+        let request = post("app/call/open", &header, "").replace("Authorization: Bearer app\r\n", credential);
+        let answer = client().ask(request);
+        assert_eq!(answer.status, 200);
+        answer.header("Server-Timing").map(str::to_owned)
+    };
+    let key = "Authorization: Bearer app\r\n";
+    assert!(
+        timing("01", key).is_some_and(|it| it.starts_with("queue;dur=") && it.contains("commit;dur=0.000"))
+    );
+    assert_eq!([timing("00", key), timing("01", "")], [None, None]);
+}
+
+#[test]
 fn bad_calls_are_explained_and_keep_their_connection() {
     let mut client = client();
     for (target, headers, body, status, code) in [
