@@ -27,7 +27,12 @@ pub fn too_many_descendants() -> Outcome {
 /// Returns the jobs that have too many descendants, and tells the callers of the others of any change.
 pub fn report_descendants(work: &mut Work, io: &mut dyn Io) -> Vec<JobId> {
     let mut excessive = Vec::new();
-    for (&id, job) in work.jobs.iter_mut().filter(|(_, job)| matches!(job.stage, Stage::Running)) {
+    work.recounted.sort_unstable();
+    work.recounted.dedup();
+    for id in std::mem::take(&mut work.recounted) {
+        let Some(job) = work.jobs.get_mut(&id).filter(|job| matches!(job.stage, Stage::Running)) else {
+            continue;
+        };
         let Some(descendants) = work.calls.get(&job.run.first.id).map(|it| it.descendants) else {
             continue;
         };
@@ -50,6 +55,9 @@ impl Work {
         while let Some(call) = next.and_then(|id| self.calls.get_mut(&id)) {
             call.descendants = call.descendants.saturating_sub(old).saturating_add(new);
             next = call.caller;
+            if next.is_none() && self.recounted.last() != Some(&call.job) {
+                self.recounted.push(call.job);
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use crate::run_queue::Wake;
 use crate::work::Work;
 
 /// Whether one of these calls could say again what it lacks only by using up a rerun (rule 353).
-pub fn any_will_rerun(ids: &[CallId], calls: &Table<CallId, Call>) -> bool {
+pub fn any_will_rerun(ids: &[CallId], calls: &Table<CallId, Box<Call>>) -> bool {
     ids.iter().any(|id| calls.get(id).is_some_and(|call| call.reruns.next != Rerun::None))
 }
 

@@ -10,7 +10,7 @@ use crate::work::Work;
 impl Work {
     /// A call, and then each caller above it on this executor.
     pub(crate) fn lineage(&self, id: CallId) -> impl Iterator<Item = &Call> {
-        std::iter::successors(self.calls.get(&id), |call| self.calls.get(&call.caller?))
+        std::iter::successors(self.calls.get(&id), |call| self.calls.get(&call.caller?)).map(Box::as_ref)
     }
 
     pub(crate) fn must_run_here(&self, id: CallId) -> bool {

@@ -23,9 +23,9 @@ impl Work {
         caller.callees.push(id);
         if callee.is_guarded {
             caller.queued.push_back(id);
-            self.calls.insert(id, callee);
+            self.calls.insert(id, Box::new(callee));
         } else {
-            self.calls.insert(id, callee);
+            self.calls.insert(id, Box::new(callee));
             self.begin_callee(id);
         }
     }
@@ -62,7 +62,9 @@ pub fn pass(caller: CallId, work: &mut Work, programs: &mut Programs) {
 /// Whether a callee that has just ended was guarded, and has missed some of its caller's writes or would return in
 /// the middle of its other work.
 pub fn ran_out_of_turn(id: CallId, work: &Work, programs: &mut Programs) -> bool {
-    let Some(&Call { is_guarded: true, caller: Some(caller), callers_mark, .. }) = work.calls.get(&id) else {
+    let Some(&Call { is_guarded: true, caller: Some(caller), callers_mark, .. }) =
+        work.calls.get(&id).map(Box::as_ref)
+    else {
         return false;
     };
     work.calls.get(&caller).is_some_and(|caller| caller.writes.log.mark() != callers_mark)
@@ -74,6 +76,6 @@ pub fn ran_out_of_turn(id: CallId, work: &Work, programs: &mut Programs) -> bool
 pub fn requeue(id: CallId, work: &mut Work, programs: &mut Programs) {
     let (Some(call), renamed) = (work.calls.remove(&id), work.new_id()) else { return };
     let Some(caller) = call.caller else { return };
-    work.add_callee(caller, renamed, Call { writes: OwnWrites::default(), ..call });
+    work.add_callee(caller, renamed, Call { writes: OwnWrites::default(), ..*call });
     pass(caller, work, programs);
 }

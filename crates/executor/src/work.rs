@@ -32,7 +32,10 @@ pub struct Work {
     pub usual_job_writer: hence_jobs::steps::Writer,
     pub secrets: SecretCache,
     pub jobs: Table<JobId, Box<Job>>,
-    pub calls: Table<CallId, Call>,
+    /// In boxes, so that a new call takes the memory that the last one left, which the processor still has.
+    pub calls: Table<CallId, Box<Call>>,
+    /// Jobs whose calls have gained or lost descendants since the last sweep.
+    pub recounted: Vec<JobId>,
     pub ready: RunQueue,
     /// Jobs that may have misses to send.
     pub missed: Vec<JobId>,
@@ -59,6 +62,7 @@ impl Work {
             usual_job_writer: hence_jobs::steps::Writer::new(app),
             jobs: Table::default(),
             calls: Table::default(),
+            recounted: Vec::new(),
             ready: RunQueue::default(),
             missed: Vec::new(),
             log,
@@ -102,7 +106,7 @@ impl Work {
 
     pub fn add_first_call(&mut self, call: Call) -> CallId {
         let id = self.new_id();
-        self.calls.insert(id, call);
+        self.calls.insert(id, Box::new(call));
         self.wake(id, Wake::Place);
         id
     }

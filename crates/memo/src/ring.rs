@@ -248,19 +248,25 @@ impl<'a> Ring<'a> {
         self.age(slot.position()) > self.log.len() / 4 * 3
     }
 
-    /// Puts a changed copy back where it came from.
-    pub fn write_back(&self, hash: u64, slot: Slot, record: &mut [CopiedLine]) {
+    /// Fills in a record's header, and pairs each of its words with the one where it belongs.
+    fn seal(
+        &self,
+        hash: u64,
+        slot: Slot,
+        record: &mut [CopiedLine],
+    ) -> impl Iterator<Item = (&AtomicU64, u64)> {
         record[0][1] = record.len() as u64 ^ hash << 32;
         let mut checksum = self.checksum(hash, &record[0]);
         record[1..].iter().for_each(|line| checksum.add(line));
         record[0][0] = checksum.finish();
-        let words = self.log[slot.position().line()..].as_flattened();
+        self.log[slot.position().line()..].as_flattened().iter().zip(record.as_flattened().iter().copied())
+    }
+
+    /// Puts a changed copy back where it came from.
+    pub fn write_back(&self, hash: u64, slot: Slot, record: &mut [CopiedLine]) {
         // Lines that are not written stay in other processors' caches.
-        for (word, &new) in
-            words.iter().zip(record.as_flattened()).filter(|(word, new)| word.load(Relaxed) != **new)
-        {
-            word.store(new, Relaxed);
-        }
+        let changed = self.seal(hash, slot, record).filter(|&(word, new)| word.load(Relaxed) != new);
+        changed.for_each(|(word, new)| word.store(new, Relaxed));
     }
 
     /// Adds a record, whose first [`HEADER_WORDS`] are left to the ring, in place of any with this hash.
@@ -268,8 +274,9 @@ impl<'a> Ring<'a> {
         let lines = record.len();
         let Some(position) = self.reserve(lines) else { return };
         let slot = Slot::new(hash, lines, position);
-        self.write_back(hash, slot, record);
         self.grow_index();
+        // Nothing waits for these stores, as long as no atomic update follows them.
+        self.seal(hash, slot, record).for_each(|(word, new)| word.store(new, Relaxed));
 
         let bucket = self.bucket_of(hash);
         let uselessness = |held: &&AtomicU64| match Slot(held.load(Relaxed)) {
