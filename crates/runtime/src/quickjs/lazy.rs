@@ -41,13 +41,6 @@ impl Lazy {
     }
 }
 
-/// A page's texts then take blocks of few sizes, and so the very blocks that the last page's had, which the processor still has.
-#[inline]
-fn block_bytes(json: &str) -> usize {
-    const HEADER: usize = 8;
-    (HEADER + size_of::<Lazy>() + json.len()).next_multiple_of(128) - HEADER
-}
-
 /// Registers the class of lazy objects.
 ///
 /// # Safety
@@ -81,7 +74,7 @@ impl Vm {
         let object = self.cast(self.empty_template(), std::iter::empty(), false)?;
         // SAFETY: the block has room for the state and the text, and the object is new and has no properties.
         unsafe {
-            let lazy = sys::js_malloc(self.context, block_bytes(json) as _).cast::<Lazy>();
+            let lazy = sys::js_malloc(self.context, (size_of::<Lazy>() + json.len()) as _).cast::<Lazy>();
             if lazy.is_null() {
                 return Err(Thrown);
             }
