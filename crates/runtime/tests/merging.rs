@@ -89,9 +89,23 @@ fn ordered(feeds: &Value) -> App {
 }
 
 #[test]
+fn feeds_that_go_on_past_a_glance_are_read_further() {
+    for length in 1..24 {
+        let feeds =
+            Vec::from_iter((0..2).map(|feed| Vec::from_iter((0..length).map(|at| 100 + 2 * at + feed))));
+        let given = Vec::from_iter((0..30).rev());
+        let expected = Vec::from_iter((100..100 + 2 * length).rev().chain(given.clone()).take(30));
+        for dense in [false, true] {
+            let merged = merge(&mut ordered(&json!(feeds)), 2, 30, json!({ "with": given, "dense": dense }));
+            assert_eq!(merged, json!(expected));
+        }
+    }
+}
+
+#[test]
 fn a_feed_is_read_once_if_only_its_top_makes_the_cut_and_with_dense_not_at_all_if_that_does_not() {
     let mut app = ordered(&json!([[1, 45], [2, 55], [3, 4], [5, 6], [7, 8], [41, 42]]));
-    for (dense, reads) in [(false, 7), (true, 4)] {
+    for (dense, reads) in [(false, 7), (true, 3)] {
         app.host.reads = 0;
         let merged = merge(&mut app, 6, 6, json!({ "with": [60, 50, 40, 30, 20, 10], "dense": dense }));
         assert_eq!((merged, app.host.reads), (json!([60, 55, 50, 45, 42, 41]), reads));
@@ -100,13 +114,14 @@ fn a_feed_is_read_once_if_only_its_top_makes_the_cut_and_with_dense_not_at_all_i
 
 proptest! {
     #[test]
-    fn a_dense_merge_is_as_any_other(
-        feeds in prop::collection::vec(prop::collection::vec("(x{14})?[ab\"é]{0,3}", 0..5), 0..40),
-        given in prop::collection::vec("(x{14})?[abx\"é]{0,3}", 0..12),
+    fn ordered_feeds_merge_as_they_sort_with_or_without_dense(
+        feeds in prop::collection::vec(prop::collection::vec("(x{14})?[ab\"é]{0,3}", 0..14), 0..24),
+        given in prop::collection::vec("(x{14})?[!ab\"é]{0,3}", 0..24),
         limit in 0..12usize,
+        dense: bool,
     ) {
         let all = BTreeSet::from_iter(feeds.iter().flatten().chain(&given));
-        let merged = merge(&mut ordered(&json!(feeds)), feeds.len(), limit, json!({ "with": given, "dense": true }));
+        let merged = merge(&mut ordered(&json!(feeds)), feeds.len(), limit, json!({ "with": given, "dense": dense }));
         prop_assert_eq!(merged, json!(Vec::from_iter(all.iter().rev().take(limit))));
     }
 
