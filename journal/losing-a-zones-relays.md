@@ -24,6 +24,8 @@ The command was `hence-growth --caches 100 --relays 57 --ledgers 20 --rate 13800
 Both ends now earn each piece of a list by time between their turns (`flow::SpareTime`): 0.4 µs for a key in the cache, and 0.5 for a tag in the relay. A thread that never rests goes at the old, slow pace.
 By reckoning, a cache that is half idle lists 39 million keys in 45 s, and a relay that is 60% busy takes ten such caches in 50 s.
 
+On real processes, a zone's three storage nodes were killed at 9,000 requests/s, with caches of 900,000 keys. The move took about a second, the caches kept their size, and no call was refused or answered wrongly. That is far too small to show the gain.
+
 ## What is left
 
 - A relay still sends every written tag to each moving cache, though the list goes by place and a part of it is in.

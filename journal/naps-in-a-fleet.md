@@ -19,7 +19,7 @@ so the cache missed about as many keys as one at the peak does. Ways that could 
 - **A turn looks at the relays only when something is due.** That went from 4.2% of the thread to 2.2.
 - **Sender threads have the allocator's cache,** and an empty set is decoded without allocating. The allocator had 12 to 19% of each sender. This was not measured by itself.
 - **While the budget of packets is spent, they leave on a beat.** In the runs above every packet waited for a beat, which was twice as long. That saved 3%, and made most of the cold page's longer median.
-  With a shorter beat for all packets, `a_lost_machines_users_move_to_cold_caches_without_a_refusal` failed with a p99 of 20 ms. So a packet that the budget allows now waits for no beat.
+  With a shorter beat for all packets, `a_lost_machines_users_move_to_cold_caches_without_a_refusal` failed with a p99 of 20 ms. So a packet that the budget allows now waits for no beat, and the table was not measured again.
 
 **Stores and relays nap too.** One store was sent 5,500 gets a second and one relay 2,400 messages, each in a packet of its own, at random times. These are sums over all six of each:
 
@@ -30,6 +30,10 @@ so the cache missed about as many keys as one at the peak does. Ways that could 
 
 That is 9% of a core for each store. A get waits a quarter of a millisecond more at its store, and as long on each way through the cache. With 1,300 turns a second naps gained nothing, so a role takes none below about that.
 On one machine [they had gained nothing](cheaper-misses.md), as cores are then seldom asleep. Stores and relays nap only with several shards, and a cache only if stores are 2 ms away.
+
+**One machine shows no clear gain.** At 22,000 requests/s on five cores, caches took 1.36 and 1.75 times the ledgers' CPU before, and 1.40 and 1.37 after. The host was overloaded in all four runs, and other roles had changed too.
+
+A large cache also keeps one free segment for each sixteen in use, where it kept eight in all. Releasing the rest had split 35 of one log's 210 huge pages in two minutes. The gain of that was not measured.
 
 ## What failed
 
