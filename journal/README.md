@@ -187,6 +187,7 @@ Begin with the first two.
 | [runs/side-by-side](runs/side-by-side.md) | The rebuild against the first design and Redis: half the latency, and only a tenth less CPU |
 | [a-cold-pages-tail](a-cold-pages-tail.md) | A page's trips, when to hedge them, and a store's thread in a fleet |
 | [leaders-on-a-fleet](leaders-on-a-fleet.md) | Why ledgers kept moving and came to share leaders, and what a leader's packets are |
+| [floors-that-caches-have-reached](floors-that-caches-have-reached.md) | Why barriers made a fleet's reads wait, and how far floors now trail |
 | [warming-a-wide-fleet](warming-a-wide-fleet.md) | Batches in a flooded store, which wait a read reports, and which packet leaves first |
 | [why-the-peak-failed](why-the-peak-failed.md) | Packets at the storage machines, caches that a stalled ledger emptied, and how long warming takes |
 | [why-the-peak-collapsed](why-the-peak-collapsed.md) | A cache that leaves all its relays at once cannot keep up, and why caches keep growing |

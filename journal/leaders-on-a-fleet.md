@@ -28,6 +28,13 @@ A ledger with 4,000 writes a second is *loaded*. It [puts a leader of its own fi
 
 **The price.** A loaded ledger keeps a slow leader if every other node leads too, and replaces a frozen member about 170 ms later.
 
+## Before the load comes
+
+At [a later peak](runs/where-the-peaks-time-goes.md) the ledgers were idle for six minutes, while caches warmed. So none was loaded, and they left seven lagging nodes for the others. The load found 20 leaders on 13 machines.
+Parting them took 220 s, as each move then copies receipts through a full tunnel. Refusals for commits were 9,000 to 23,000 a second in the first two minutes, and 1,000 to 12,000 later.
+
+In a cluster of eight ledgers or more, each now keeps a leader of its own while it is idle too. Its price is that an idle one may keep a lagging leader. The test `many_ledgers_keep_their_leaders_apart_before_the_load_comes` fails without it. **It has not been run at the peak's size.**
+
 ## Two more ways for a stall to move every cache
 
 [02008b54](why-the-peak-failed.md#a-stalled-ledger-emptied-the-caches) keeps a relay if no other is further. But a cache hears the probes of all its shards, so one relay in the fleet that was a tick ahead was enough.

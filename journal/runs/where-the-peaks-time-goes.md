@@ -90,3 +90,26 @@ Hence took 375 µs a request: executors 180, caches 61, stores 45, HTTP 35, gate
 
 **The question, written before the machines were borrowed.** Is it a serving machine's packets, or its threads' waits for cores? On 16 serving machines near their limit, in turns, what do fewer probes, fewer pings, no pinning and other windows each gain?
 One machine has no tunnel, so it cannot say.
+
+**None of them is the cause by itself.** The kernel's own estimate of a round trip between two gateways was 4 to 63 ms, so the time goes in the tunnel and its host, and not in Hence's threads.
+
+It was an untrained build with [this patch](knobs-for-round-trips.patch), 12 storage machines and 12 drivers, at 230,000 requests/s. All machines changed their settings together every 10 s, three times round.
+The hosts took a median of 16% of the serving machines' time, and up to 54%. Of the requests 99.2% were answered, and none wrongly. With the two steps below it cost 51 core-hours.
+
+| | Reads' median in each round, ms | Their p90 | Packets out a second | Executors; gateway, % of a core |
+|---|--:|--:|--:|--:|
+| As it was | 41, 24, 31 | 221, 156, 103 | 16,300 | 186; 83 |
+| Probes a quarter of a round trip apart | 41, 26, 24 | 251, 94, 65 | 15,800 | 184; 83 |
+| That, and later pings for callees | 31, 25, 23 | 315, 62, 63 | 15,500 | 178; 82 |
+| Both, and no pinning | 34, 26, 23 | 234, 63, 75 | 15,200 | 176; 82 |
+| Both, and a window of 4 ms | 28, 24, 23 | 214, 67, 68 | 14,500 | 173; 72 |
+| Both, and a window of 1 ms | 32, 22, 20 | 207, 64, 50 | 15,800 | 178; 85 |
+
+The hosts grew quieter throughout, which favours the lower rows. Only the pings were kept. Fewer probes saved 3% of the packets and no CPU, and added 0.7 ms to the wait for a lease.
+
+| Then, for 25 s each | A typical read, ms | The slowest 1% | Of that, outside the gateway | Of that, before its function began | Hence's µs a request |
+|---|--:|--:|--:|--:|--:|
+| Half the rate | 13.9 | 190 | 69 | **87** | 420 |
+| The whole rate, with no request of ten functions | 17.3 | 198 | 67 | **87** | 271 |
+
+**The slowest reads waited in their executors, even at half the rate.** That led to [floors that trail further](../floors-that-caches-have-reached.md).
