@@ -128,6 +128,7 @@ Begin with the first two.
 | [tuning](tuning.md) | The whole cluster's CPU on one machine, step by step |
 | [short-cuts-in-quickjs](short-cuts-in-quickjs.md) | Replacing some of the engine's functions when it is built |
 | [one-walk-for-json](one-walk-for-json.md) | An encoder with no slow way, and why executors get dearer |
+| [what-is-left-in-an-executor](what-is-left-in-an-executor.md) | Cheaper merges and recalls, and why a lean path for queries has little to win |
 | [what-limits-the-rate](what-limits-the-rate.md) | Folds, and not kills; and longer naps |
 | [purging-off-the-serving-threads](purging-off-the-serving-threads.md) | The pauses that broke windows near the top rate |
 | [routing-and-overload](routing-and-overload.md) | What load means, and when to refuse |
