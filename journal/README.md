@@ -79,6 +79,7 @@ Begin with the first two.
 | [store-engine](store-engine.md) | Choosing the first engine |
 | [garbage](garbage.md) | How a store finds dead bytes, purges deleted data, and keeps its files few |
 | [cheaper-stores](cheaper-stores.md) | Merging ordered feeds by copying, and filters of keys |
+| [folding-by-piles](folding-by-piles.md) | A third off folding a fan-out, locators that did not pay, and what a read waits for |
 | [restores-and-exports-at-size](restores-and-exports-at-size.md) | Erasing dead values in place, and exports that have parts and outlast a restart |
 | [sorted-runs](sorted-runs.md) | Why the store has an engine of its own, and what that gained and cost |
 | [one-background-budget](one-background-budget.md) | Folds, merges, copies and scrubs that give way, and the huge pages that stopped reads |
