@@ -11,7 +11,6 @@
 //!
 //! A [loaded](crate::Tuning::loaded_writes) ledger moves to have a leader that leads no other, without waiting for the cluster to
 //! settle. It would rather have that than leave a member that only lags, and it never moves to even out the backups.
-//! One of [many](MANY_LEDGERS) keeps a leader of its own while it is idle too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,8 +33,6 @@ const SETTLING: u32 = 15;
 /// A ledger that has had no write for this many times the usual calm has nobody to pause. That is how
 /// it is while a new cluster's machines are still joining, and its ledgers are all on the first few.
 const IDLE: u32 = 2;
-/// A cluster has this many ledgers only for a load, and once that has come each move is slow.
-const MANY_LEDGERS: usize = 8;
 const LOOK: Duration = Duration::from_millis(100);
 /// How long a node that failed as a learner is passed over.
 const SHUN: Duration = Duration::from_secs(5);
@@ -144,15 +141,10 @@ impl Balancer {
         let idle = cx.time().since(marks.saved) > IDLE * cx.tuning.calm;
         let is_busy = health.values().any(|health| health.is_busy);
         let is_settled = idle || (!is_busy && detector.is_settled(SETTLING * cx.tuning.calm, now));
-        let wants_own_leader = self.is_loaded || cx.map.ledgers.len() >= MANY_LEDGERS;
-        let balance = match wants_own_leader {
-            _ if is_settled && !self.is_loaded => Balance::LeadersAndMembers,
-            true => Balance::Leaders,
-            false => Balance::Nothing,
-        };
-        let aims = match wants_own_leader {
-            true => Aims { unfit: &bad_disks, lagging: &lagging, balance },
-            false => Aims { unfit: &slow, lagging: &[], balance },
+        let aims = match (self.is_loaded, is_settled) {
+            (true, _) => Aims { unfit: &bad_disks, lagging: &lagging, balance: Balance::Leaders },
+            (false, true) => Aims { unfit: &slow, lagging: &[], balance: Balance::LeadersAndMembers },
+            (false, false) => Aims { unfit: &slow, lagging: &[], balance: Balance::Nothing },
         };
 
         self.shunned.retain(|_, until| now < *until);
@@ -202,7 +194,7 @@ impl Balancer {
                 |trio: Trio| trio.map(|it| placement::leads(cx.map, cx.ledger, it)).into_iter().min();
             placement::improve(cx.map, cx.ledger, members, aims, usable).is_some_and(|trio| {
                 members.iter().filter(must_leave).any(|it| !trio.contains(it))
-                    || (wants_own_leader && fewest_leads(trio) < fewest_leads(members))
+                    || (self.is_loaded && fewest_leads(trio) < fewest_leads(members))
             })
         };
         let is_last_resort = |it: Standing| {

@@ -14,12 +14,12 @@ use crate::client::attempt;
 use crate::cluster::{Cluster, millis, seconds};
 
 const STEP: Duration = millis(5);
+const STEPS_A_WRITE: u64 = 8;
 
 struct Fleet {
     cluster: Cluster,
     executor: Address,
     steps: u64,
-    steps_a_write: u64,
     /// When each write that is not yet saved began, and whom it was last sent to.
     unsaved: BTreeMap<u64, (LedgerId, Duration, Option<NodeId>)>,
     waits: Vec<Duration>,
@@ -41,8 +41,7 @@ impl Fleet {
         cluster.world.run_for(seconds(6 * ledgers as u64));
         let executor = cluster.world.add_probe("executor");
         let (unsaved, waits, stolen, shared_for) = Default::default();
-        let mut fleet =
-            Fleet { cluster, executor, steps: 0, steps_a_write: 8, unsaved, waits, stolen, shared_for };
+        let mut fleet = Fleet { cluster, executor, steps: 0, unsaved, waits, stolen, shared_for };
         fleet.run_for(seconds(3));
         fleet
     }
@@ -104,8 +103,7 @@ impl Fleet {
             }
         }
         self.steps += 1;
-        for ledger in (0..leaders.len() as LedgerId).filter(|_| self.steps.is_multiple_of(self.steps_a_write))
-        {
+        for ledger in (0..leaders.len() as LedgerId).filter(|_| self.steps.is_multiple_of(STEPS_A_WRITE)) {
             self.unsaved.insert(self.steps * 1000 + u64::from(ledger), (ledger, now, None));
         }
         for (&id, &mut (ledger, _, ref mut sent_to)) in &mut self.unsaved {
@@ -146,17 +144,6 @@ fn a_leader_that_lags_stays_if_every_other_node_leads() {
     fleet.steal(fleet.leaders()[0], 70);
     fleet.run_for(seconds(20));
     assert_eq!(fleet.shared_for, Duration::ZERO);
-}
-
-#[test]
-fn many_ledgers_keep_their_leaders_apart_before_the_load_comes() {
-    let mut fleet = Fleet::new(2, 10, 10);
-    // No ledger is loaded, once the writes so far have been forgotten.
-    fleet.steps_a_write = 100;
-    fleet.run_for(seconds(15));
-    (0..3).for_each(|ledger| fleet.steal(fleet.leaders()[ledger], 70));
-    fleet.run_for(seconds(40));
-    assert!(!fleet.has_a_shared_leader(), "{:?}", fleet.leaders());
 }
 
 #[test]
@@ -217,7 +204,7 @@ fn a_leader_whose_own_link_is_slow_does_not_blame_one_backup_after_another() {
 /// Here a table holds one write, and takes a round trip of 4 ms to copy, as one of 15,000 receipts does on real disks.
 fn time_to_leave(place: usize, tables: u64) -> Duration {
     let mut fleet = Fleet::with_tuning(1, 6, 1, Tuning { table_bytes: 1, ..Tuning::default() });
-    fleet.run_for(STEP * (fleet.steps_a_write * tables - fleet.steps) as u32);
+    fleet.run_for(STEP * (STEPS_A_WRITE * tables - fleet.steps) as u32);
     let hosts = fleet.cluster.hosts.clone();
     for (&from, &to) in hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to))) {
         fleet.cluster.world.set_delay(from, to, Duration::from_micros(1900)..Duration::from_micros(2100));
