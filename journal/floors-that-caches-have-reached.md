@@ -20,6 +20,9 @@ That table subtracts from the measured waits, so it supposes that all were for t
 | Trail by 200 ms everywhere | Tried. A barrier that waits out the trail can still meet a gateway's death, and then waits out its lease too. In the simulated evening that took barriers' p99 to 811 ms, over the limit of 750 |
 | **Trail by up to 200 ms with direct leases, and by 40 with brokers** | Chosen |
 
-**The price.** From 21 gateways to 128, a barrier takes 160 ms longer. With four or fewer nothing changes.
+**The gain,** on [49 machines](runs/forty-nine-machines-before-and-after.md) and together with other changes: 1.7% of reads waited over 10 ms, where 14% had. The slowest 1% of those waits began at 14 ms, and not at 160.
+
+**The price.** From 21 gateways to 128, a barrier takes 160 ms longer. With four or fewer nothing changes. An independent test with 22 gateways timed calm barriers at 220 ms, against 56.
+Across a gateway's death the longest took 1,397 to 1,442 ms, against 1,253 to 1,279. That is 1.25 leases from the death, and the trail before it. A shorter lease would win that back, but would lapse sooner when controllers stall, so we left it.
 
 **What is left.** Over 128 gateways, which is the brief's own size, reads still wait for a late cache. To end that, a barrier needs a higher limit while machines die, or brokers need shorter leases.

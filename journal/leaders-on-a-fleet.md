@@ -33,7 +33,8 @@ A ledger with 4,000 writes a second is *loaded*. It [puts a leader of its own fi
 At [a later peak](runs/where-the-peaks-time-goes.md) the ledgers were idle for six minutes, while caches warmed. So none was loaded, and they left seven lagging nodes for the others. The load found 20 leaders on 13 machines.
 Parting them took 220 s, as each move then copies receipts through a full tunnel. Refusals for commits were 9,000 to 23,000 a second in the first two minutes, and 1,000 to 12,000 later.
 
-In a cluster of eight ledgers or more, each now keeps a leader of its own while it is idle too. Its price is that an idle one may keep a lagging leader. The test `many_ledgers_keep_their_leaders_apart_before_the_load_comes` fails without it. **It has not been run at the peak's size.**
+We had each of eight or more ledgers keep a leader of its own while it was idle too (95af5339), and **took that back.** An independent test found that a leader which was stopped 80% of the time was then never replaced, if no node led fewer.
+At 60 writes a second, their p95 went from 10 ms to between 40 and 75. To apply the rule only while there is no write at all would have helped no real evening. So the way to start with leaders apart is to have spare ledger nodes.
 
 ## Two more ways for a stall to move every cache
 

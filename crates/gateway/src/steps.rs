@@ -12,6 +12,8 @@ use hence_wire::{Address, Moment};
 pub struct Steps {
     /// The time up to here has been counted.
     counted: Moment,
+    /// Whether its latest attempt has answered, and not an earlier one or another copy of the call.
+    is_answered: bool,
     /// Waiting for a lease, and for other machines' clocks to confirm it.
     lease: Duration,
     /// Until the attempt that answered was sent.
@@ -45,13 +47,19 @@ impl Steps {
         self.lease += lap;
     }
 
+    /// Takes the time since the answer. If that was not its latest attempt's, nothing more is known of the wait.
+    pub fn has_ended(&mut self, now: Moment) {
+        let lap = self.lap(now);
+        *(if self.is_answered { &mut self.lease } else { &mut self.queue }) += lap;
+    }
+
     pub fn has_cleared_barrier(&mut self, now: Moment) {
         self.barrier = self.lap(now);
     }
 
     /// Takes the answer to an attempt that was `sent`, and that its executor `held` for so long. Its spans are not yet aligned.
     pub fn has_answer(&mut self, from: Address, answer: &Answer, sent: Moment, held: Duration, now: Moment) {
-        self.queue = self.lap(sent);
+        (self.queue, self.is_answered) = (self.lap(sent), true);
         let away = self.lap(now);
         let mut left = held.min(away);
         self.hop = away - left;
@@ -137,10 +145,17 @@ mod tests {
         steps.has_lease(at(103));
         steps.has_answer(own, &answer, at(107), ms(27), at(140));
         steps.has_cleared_barrier(at(150));
-        steps.has_lease(at(151));
+        steps.has_ended(at(151));
         let expected = "queue;dur=4.000, lease;dur=4.000, hop;dur=6.000, admission;dur=2.000, compute;dur=1.000, \
                         miss1;dur=5.000, miss2;dur=0.000, misses;dur=0.000, commit;dur=7.000, other;dur=12.000, \
                         barrier;dur=10.000";
         assert_eq!(steps.to_string(), expected);
+    }
+
+    #[test]
+    fn a_wait_for_an_earlier_attempt_is_not_put_down_to_the_lease() {
+        let mut steps = Steps::new(Moment(0));
+        steps.has_ended(Moment(9000));
+        assert!(steps.to_string().starts_with("queue;dur=9.000, lease;dur=0.000"));
     }
 }
