@@ -1,0 +1,12 @@
+# Two tests of renewals depended on the machine's speed
+
+**Found by** a whole run of the tests, at a load of 500.
+
+**How it showed.** `a_renewal_with_no_time_to_run_again…` got 2 where it expected 1. `a_renewal_of_keys_that_keep_expiring…` got 504 after 30 s, and its keys expired.
+
+**Cause.** The first test timed a call, and gave a key a quarter of that time to live. The call that it timed also started an executor, so the next may have been quick enough to renew the key in time. Then 2 is right.
+We did not see that happen in the failed run. But in 914 renewals on real processes, with random lives, timeouts and stalls of the ledgers, 185 answered 2, and every answer agreed with what was stored.
+
+The second test's call took over half of a request's time on those cores, and so had no time to run again. That is a [known issue](../../docs/known-issues.md).
+
+**Fix.** The first test starts the executor beforehand, and checks the promise itself: that the answer is what was stored. The second is unchanged, and runs by itself.
