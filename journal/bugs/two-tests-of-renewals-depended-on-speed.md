@@ -9,4 +9,6 @@ We did not see that happen in the failed run. But in 914 renewals on real proces
 
 The second test's call took over half of a request's time on those cores, and so had no time to run again. That is a [known issue](../../docs/known-issues.md).
 
-**Fix.** The first test starts the executor beforehand, and checks the promise itself: that the answer is what was stored. The second is unchanged, and runs by itself.
+**Fix.** Both keep their assertions, and run by themselves. The first also starts the executor beforehand, and checks what was stored.
+
+**What failed.** At first that check replaced the expected 1. A second reader showed that it would then miss expired data coming back. They also noted that to run alone removes the crowding in which the second test met the known issue.

@@ -186,9 +186,8 @@ fn a_renewal_with_no_time_to_run_again_does_not_answer_from_what_has_expired() {
     let (arguments, timeout) = (json!({"id": "ada", "lookups": lookups}), (took * 3 / 2).to_string());
     let headers = [("Idempotency-Key", "once"), ("Hence-Timeout", &timeout)];
     client.request("call/slowHit", &headers, arguments.to_string().as_bytes()).unwrap();
-    let answer = client.send("slowHit", "once", arguments).ok().as_u64().unwrap();
-    // It is 1, unless the run was four times as quick as the last and so came in time.
-    assert_eq!(client.call("slowHit", json!({"id": "ada"})).ok(), answer + 1);
+    assert_eq!(client.send("slowHit", "once", arguments).ok(), 1);
+    assert_eq!(client.call("slowHit", json!({"id": "ada"})).ok(), 2, "it has stored another count");
 }
 
 #[test]
