@@ -255,7 +255,8 @@ impl<'m> Timeline<'m> {
 
     /// A request that gives a later date than any before, and has missed none, keeps the value that was there at its time.
     fn renews(&self, place: usize) -> bool {
-        let is_replaced = |it: usize| self.is_clear(it) || *self.edits[it].change == Change::Put;
+        let is_replaced =
+            |it: usize| self.is_clear(it) || matches!(self.edits[it].change, Change::Put | Change::Delete);
         self.last_date(place).filter(|&(last, _)| last == place).is_none_or(|(_, at)| {
             self.siblings(place).any(is_replaced)
                 || self.missed(place).next().is_some()
