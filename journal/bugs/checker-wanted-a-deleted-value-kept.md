@@ -6,6 +6,6 @@
 
 **Cause.** The checker excused a request that clears or puts its key, as that has no old value to keep. It forgot a register's delete, which also replaces the whole value. The register was empty afterwards either way.
 
-**Fix.** The checker excuses that too. The product is unchanged. A second reader checked the change.
+**Fix.** The checker excuses that too, unless the request has read the key. A second reader asked for that condition, as such a request must run again if it is late. The product is unchanged.
 
 **Test.** That seed.

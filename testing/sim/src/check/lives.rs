@@ -255,8 +255,13 @@ impl<'m> Timeline<'m> {
 
     /// A request that gives a later date than any before, and has missed none, keeps the value that was there at its time.
     fn renews(&self, place: usize) -> bool {
-        let is_replaced =
-            |it: usize| self.is_clear(it) || matches!(self.edits[it].change, Change::Put | Change::Delete);
+        let Edit { family, id, .. } = *self.edits[place];
+        let has_read = self.model.saved[self.record(place)].read.contains(&(family, id.into()));
+        let is_replaced = |it: usize| match self.edits[it].change {
+            Change::Clear | Change::Put => true,
+            Change::Delete => !has_read,
+            _ => false,
+        };
         self.last_date(place).filter(|&(last, _)| last == place).is_none_or(|(_, at)| {
             self.siblings(place).any(is_replaced)
                 || self.missed(place).next().is_some()
