@@ -12,3 +12,6 @@ The second test's call took over half of a request's time on those cores, and so
 **Fix.** Both keep their assertions, and run by themselves. The first also starts the executor beforehand, and checks what was stored.
 
 **What failed.** At first that check replaced the expected 1. A second reader showed that it would then miss expired data coming back. They also noted that to run alone removes the crowding in which the second test met the known issue.
+
+**The same elsewhere.** In the next whole run, `long_jobs_do_not_time_each_other_out` failed as it had [before](../runs/final-checks.md): jobs of 0.3 s took up to 4.8, and one used up its time. It now runs by itself too, unchanged.
+At most 20 end-to-end tests now run at once, where 32 did.
