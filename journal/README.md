@@ -249,6 +249,7 @@ Begin with the first two.
 | [runs/the-peak-with-full-caches](runs/the-peak-with-full-caches.md) | The peak and its rehearsals, with full caches, ten-function calls and lost relays |
 | [runs/where-the-peaks-time-goes](runs/where-the-peaks-time-goes.md) | The whole peak for ten minutes, by phase and by step |
 | [runs/forty-nine-machines-before-and-after](runs/forty-nine-machines-before-and-after.md) | What the changes that followed it gained in a fleet |
+| [runs/steady-after-the-peak](runs/steady-after-the-peak.md) | What those changes gained on one machine, and what is left |
 | [runs/last-seeds-and-indexes](runs/last-seeds-and-indexes.md) | The seeds that failed once the new mechanisms were together, and an independent try of indexes |
 | [runs/seeds-after-the-speed-work](runs/seeds-after-the-speed-work.md) | The fixed seeds that failed after the speed work, and their causes |
 | [runs/a-thousand-machines](runs/a-thousand-machines.md) | 3,000 serving nodes on 500 machines: no wrong answer, and a collapse that began with cold caches |
