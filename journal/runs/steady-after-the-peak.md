@@ -1,6 +1,6 @@
 # `steady.json`, after the work that followed the peak
 
-**A request takes 9% less CPU than on 424dc34a.** That wins back [what the fixes had cost](the-fixes-after-424dc34a-timed.md). The goal of 94 µs was missed.
+**A request takes 9% less CPU than on 424dc34a.** That wins back [what the fixes had cost](the-fixes-after-424dc34a-timed.md). The goals of 94 µs and of 60,000 a second were missed.
 
 Each run is the yardstick's, with default settings and the trained release build. The system had cores 0 to 7 of a virtual AMD EPYC that did nothing else. No run had a wrong answer.
 
@@ -14,6 +14,11 @@ Each run is the yardstick's, with default settings and the trained release build
 
 All six kept the limits. The gains by turn are 12, 7 and 5%. The new build's worst run is only just below the old one's best.
 The new build also has a fresh profile and a cheaper Murmurline, and those were not timed apart. Six runs at a higher rate did not fit the hour for which the machine was lent.
+
+## At 60,000 a second
+
+One run of cad9c26f, on another machine, **failed 36 of its limits.** Over 1% of its reads and of its writes were not answered, and a request took 121 µs. At that cost the rate needs 91% of the eight cores.
+Its cores waited 21 s for their host, against 2 to 5 in the runs above. No rate between the two was tried, so this build's top rate is not known.
 
 ## What stands in the way
 
