@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use hence_runtime::Limits;
-use support::{App, bundle, evaluate, with_main};
+use support::{App, bundle, evaluate, evaluate_at_length, with_main};
 
 /// What the closures that `code` pushes give afterwards.
 fn captured(code: &str) -> String {
@@ -80,7 +80,8 @@ fn a_long_chain_of_iterators_runs_out_of_stack() {
     {
         let code =
             format!("let it = [1].values(); for (let i = 0; i < 1e5; i++) it = {link}; return it.next()");
-        assert!(evaluate(&code).contains("stack"), "{link}");
+        let answer = evaluate_at_length(&code);
+        assert!(answer.contains("stack"), "{link}: {answer}");
     }
 }
 
@@ -92,7 +93,8 @@ fn a_long_chain_of_bound_functions_runs_out_of_stack() {
              for (let i = 0; i < 5e5; i++) {{ Object.setPrototypeOf(it, null); delete it.name; it = Function.prototype.bind.call(it) }}
              {usage}"
         );
-        assert!(evaluate(&code).contains("stack"), "{usage}");
+        let answer = evaluate_at_length(&code);
+        assert!(answer.contains("stack"), "{usage}: {answer}");
     }
 }
 

@@ -37,7 +37,7 @@ const RANKS: [&str; 14] = [
 ];
 
 fn filled(feeds: Value) -> App {
-    let mut app = App::new(APP);
+    let mut app = App::load(&support::bundle(APP), support::ample_time());
     assert_eq!(app.call("fill", &feeds.to_string()), "null");
     app
 }

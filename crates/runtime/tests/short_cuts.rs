@@ -169,7 +169,7 @@ fn a_long_chain_is_freed_without_using_up_the_stack() {
                 for (let link = 0; link < 200000; link++) chain = { next: [chain] };
                 chain = null;
                 return 'freed';";
-    assert_eq!(evaluate(body), r#""freed""#);
+    assert_eq!(support::evaluate_at_length(body), r#""freed""#);
 }
 
 #[test]
