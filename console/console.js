@@ -1,9 +1,9 @@
 import { watchFunctions } from "./functions.js";
-import { $, ask, counted, element, millis, whole } from "./page.js";
+import { $, NO_ANSWER, ask, counted, element, millis, whole } from "./page.js";
 import { Plot } from "./plot.js";
 
 // The key comes in the fragment, which is never sent, and is then kept out of the history.
-if (location.hash) sessionStorage.key = location.hash.slice(1);
+if (location.hash) sessionStorage.setItem("key", location.hash.slice(1));
 history.replaceState(null, "", location.pathname);
 addEventListener("hashchange", () => location.reload());
 
@@ -14,7 +14,7 @@ const plots = {
   hits: new Plot($("#plots"), "Cache hits", (share) => `${(share * 100).toFixed(1)}%`),
   lag: new Plot($("#plots"), "Frontier lag", millis),
 };
-let before = { nodes: [], apps: [] };
+let before = { nodes: [], apps: [], callable: {} };
 
 function showPlots({ nodes, leaders }) {
   const live = nodes.filter((node) => node.up);
@@ -80,35 +80,49 @@ function offer(select, names) {
   select.replaceChildren(...names.map((name) => new Option(name, name, false, name === chosen)));
 }
 
-function showApp({ apps }) {
+function showApp({ apps, callable }) {
   offer($("#app"), apps.map((app) => app.name));
   const app = apps.find((app) => app.name === $("#app").value);
   offer($("#state").elements.family, app?.families ?? []);
-  offer($("#call").elements.function, app?.functions ?? []);
+  const [needsUser, fields] = [callable[app?.name] ?? {}, $("#call").elements];
+  offer(fields.function, Object.keys(needsUser));
+  fields.user.required = needsUser[fields.function.value];
   $("#about-app").textContent = app
     ? `code ${app.code} · ${counted(app.executors, "executor")}, of ${app.min} to ${app.max}`
     : "None yet: see `hence deploy`.";
 }
 
-/** `act` gives what to show beneath the form. */
+/** `act` gives what to show beneath the form, which takes nothing more until then. */
 function onSubmit(form, act) {
   form.onsubmit = async (event) => {
     event.preventDefault();
-    const { result } = form.elements;
+    const [{ result }, button] = [form.elements, form.querySelector(".row button")];
+    // The second click of a double one can come after the answer to the first.
+    button.onclick = (click) => click.detail < 2;
+    button.disabled = true;
+    Object.assign(result, { className: "", textContent: "Waiting…" });
     try {
       result.replaceChildren(...(await act(form.elements)));
-      result.className = "";
     } catch (error) {
       Object.assign(result, { className: "bad", textContent: error.message });
     }
+    button.disabled = false;
   };
 }
 
+const MAX_ELEMENTS = 100;
+
 onSubmit($("#state"), async ({ family, id }) => {
-  const found = await ask("state", { app: $("#app").value, family: family.value, id: id.value || null, limit: 100 });
-  if (id.value) return [JSON.stringify(found, null, 2)];
-  const link = (name) => element("button", { onclick: () => void (id.value = name) }, name);
-  return found.length > 0 ? found.map(link) : ["This family is empty."];
+  const question = { app: $("#app").value, family: family.value, id: id.value || null, limit: MAX_ELEMENTS };
+  const { found, has_more } = await ask("state", question);
+  const notice = has_more ? [element("p", {}, `There are more than these ${MAX_ELEMENTS}: see \`hence state --limit\`.`)] : [];
+  if (question.id) return [...notice, JSON.stringify(found, null, 2)];
+  const read = (name) => {
+    id.value = name;
+    $("#state").requestSubmit();
+  };
+  const link = (name) => element("button", { type: "button", onclick: () => read(name) }, name);
+  return found.length > 0 ? [...notice, ...found.map(link)] : ["This family is empty."];
 });
 $("#state").elements.family.onchange = () => void ($("#state").elements.id.value = "");
 
@@ -116,11 +130,21 @@ onSubmit($("#call"), async (fields) => {
   const call = { app: $("#app").value, function: fields.function.value, arguments: fields.arguments.value };
   return [JSON.stringify(await ask("call", { ...call, user: fields.user.value || null }), null, 2)];
 });
-$("#app").onchange = () => showApp(before);
+$("#app").onchange = $("#call").elements.function.onchange = () => showApp(before);
 watchFunctions(() => $("#app").value);
+
+/** What the page last knew may no longer be so. */
+function showOnly(textContent) {
+  Object.assign($("#verdict"), { className: "bad", textContent });
+  $("#complaints").replaceChildren();
+  $("main").hidden = true;
+}
+
+const MAX_STATUS_AGE_MS = 10_000;
 
 for (;;) {
   const second = new Promise((wake) => setTimeout(wake, 1000));
+  const stale = setTimeout(showOnly, MAX_STATUS_AGE_MS, NO_ANSWER);
   try {
     const status = await ask("status");
     const { gateways, waiting_for, warnings } = status.overview ?? { ...status, gateways: status.gateways.join(", ") };
@@ -132,7 +156,8 @@ for (;;) {
     $("main").hidden = false;
     before = status;
   } catch (error) {
-    Object.assign($("#verdict"), { className: "bad", textContent: error.message });
+    showOnly(error.message);
   }
+  clearTimeout(stale);
   await second;
 }

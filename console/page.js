@@ -1,5 +1,7 @@
 // What the parts of the console share.
 
+export const NO_ANSWER = "No answer from the process that serves this page. If it has stopped, run `hence console` again.";
+
 /** @param {string} selector */
 export const $ = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 /** @param {number} number */
@@ -18,8 +20,10 @@ export function element(tag, properties, ...children) {
 
 /** @type {(command: string, body?: object) => Promise<unknown>} */
 export async function ask(command, body) {
-  const headers = { Authorization: `Bearer ${sessionStorage.key}` };
-  const response = await fetch(`api/${command}`, { method: "POST", headers, body: JSON.stringify(body) });
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem("key")}` };
+  const response = await fetch(`api/${command}`, { method: "POST", headers, body: JSON.stringify(body) }).catch(() => {
+    throw new Error(NO_ANSWER);
+  });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

@@ -29,7 +29,7 @@ pub struct Status {
 
 #[derive(Default, Serialize)]
 pub struct Report {
-    /// Of every gateway, up or not.
+    /// Programs are given every gateway, up or not.
     gateways: Vec<String>,
     nodes: Vec<Process>,
     apps: Vec<App>,
@@ -59,6 +59,8 @@ pub(super) struct Process {
     level: Option<Level>,
     dir: Option<String>,
     addresses: Vec<hence_wire::Address>,
+    #[serde(skip)]
+    url: Option<String>,
     /// For an executor.
     app: Option<String>,
     /// An operator is emptying it.
@@ -91,9 +93,9 @@ impl Status {
         if self.json {
             print(serde_json::to_string(&report)?);
         } else if self.all {
-            report.show();
+            report.with_live_gateways().show();
         } else {
-            report.with_overview().show();
+            report.for_people().show();
         }
         Ok(())
     }
@@ -192,6 +194,7 @@ impl From<&hence_wire::map::Node> for Process {
             zone: node.zone.clone(),
             dir: Some(node.dir.clone()),
             addresses: node.roles.values().copied().collect(),
+            url: node.url.clone(),
             draining: node.draining && !node.spare,
             spare: node.spare,
             ..Process::default()
@@ -272,10 +275,16 @@ impl Report {
         report
     }
 
-    /// Adds what people are shown of a large cluster.
-    pub fn with_overview(self) -> Report {
-        let nodes = Vec::from_iter(self.nodes.iter().filter(|node| node.app.is_none()));
-        Report { overview: Overview::of(&nodes, &self.gateways, &self.waiting_for, &self.warnings), ..self }
+    fn with_live_gateways(self) -> Report {
+        let gateways = self.nodes.iter().filter(|node| node.up).filter_map(|node| node.url.clone());
+        Report { gateways: gateways.collect(), ..self }
+    }
+
+    /// Leaves out the gateways that are down, and sums up a large cluster.
+    pub fn for_people(self) -> Report {
+        let it = self.with_live_gateways();
+        let nodes = Vec::from_iter(it.nodes.iter().filter(|node| node.app.is_none()));
+        Report { overview: Overview::of(&nodes, &it.gateways, &it.waiting_for, &it.warnings), ..it }
     }
 
     fn show_nodes(&self) {

@@ -1,9 +1,14 @@
 //! The console: the page in `console/`, and the commands behind it.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use hence_wire::auth::Access;
+use hence_wire::map::App;
+use hence_wire::message::admin::Status;
+use hence_wire::route;
 
 use super::web::{self, Request, Response};
 use crate::cluster::{Cluster, write_file};
@@ -49,6 +54,29 @@ impl Console {
     }
 }
 
+#[derive(serde::Serialize)]
+struct Overview<'a> {
+    #[serde(flatten)]
+    report: Report,
+    /// The functions that each app's key can call, and whether each needs a user.
+    callable: BTreeMap<&'a str, BTreeMap<&'a str, bool>>,
+}
+
+impl<'a> From<&'a Status> for Overview<'a> {
+    fn from(status: &'a Status) -> Overview<'a> {
+        let callable = |app: &'a App| {
+            let all = app.manifest.functions.iter();
+            all.filter(|(name, it)| it.access != Access::Internal && route::parts(name).is_none())
+                .map(|(name, it)| (name.as_str(), it.access == Access::User))
+                .collect()
+        };
+        Overview {
+            report: Report::from(status).for_people(),
+            callable: status.map.apps.iter().map(|(name, app)| (name.as_str(), callable(app))).collect(),
+        }
+    }
+}
+
 macro_rules! page {
     ($name:literal, $kind:literal) => {
         Response::new(
@@ -71,10 +99,11 @@ pub fn answer(request: &Request, dir: &Path) -> Response {
         "/page.js" => return page!("page.js", "text/javascript"),
         "/plot.js" => return page!("plot.js", "text/javascript"),
         // Only from controllers. A node that opened and closed the file of presences would lose its own.
-        "/api/status" => {
-            |cluster, _| Ok(serde_json::to_string(&Report::from(&cluster.status()?).with_overview())?)
-        }
-        "/api/state" => |cluster, body| Ok(serde_json::from_slice::<State>(body)?.read(cluster)?.json),
+        "/api/status" => |cluster, _| Ok(serde_json::to_string(&Overview::from(&cluster.status()?))?),
+        "/api/state" => |cluster, body| {
+            let shown = serde_json::from_slice::<State>(body)?.read(cluster)?;
+            Ok(format!(r#"{{"found":{},"has_more":{}}}"#, shown.json, shown.has_more))
+        },
         "/api/call" => |cluster, body| serde_json::from_slice::<Call>(body)?.send(cluster),
         "/api/top" => {
             |cluster, body| Ok(serde_json::to_string(&serde_json::from_slice::<Top>(body)?.read(cluster)?)?)
