@@ -131,6 +131,44 @@ test("a timeline that arrives late does not show a hidden post again", () =>
     assert.equal(await page.evaluate("window.cameBack"), false);
   }));
 
+test("a post that fails keeps its text, and the page says why", () =>
+  visit(address, "failed-post", async (page) => {
+    await signInBoth(page);
+    const text = "x".repeat(70_000);
+    await say(page, "ada", text);
+    await page.locator("#ada .error").getByText("A text must be at most").waitFor();
+    assert.equal(await page.inputValue("#ada input"), text);
+  }));
+
+test("a live update between a press and its release does not swallow the click", () =>
+  visit(address, "press", async (page) => {
+    await signInBoth(page);
+    await item(page, "grace", "last word").locator(".react").hover();
+    await page.mouse.down();
+    const updated = page.waitForResponse(async (answer) => {
+      const isHers = (await answer.request().headerValue("Hence-Affinity"))?.includes("grace");
+      return isHers && (await answer.text().catch(() => "")).includes("meanwhile");
+    });
+    postAs("@ada", ["meanwhile"]);
+    await updated;
+    await item(page, "ada", "meanwhile").waitFor();
+    await page.mouse.up();
+    await item(page, "grace", "last word").getByText("♥ 1").waitFor();
+    await item(page, "grace", "meanwhile").waitFor();
+  }));
+
+test("the page goes on when a user's gateway can no longer be reached", () =>
+  visit(address, "lost-gateway", async (page) => {
+    const watching = page.waitForRequest((request) => request.headers()["hence-affinity"]?.includes("grace"));
+    await signInBoth(page);
+    await page.route(`${new URL((await watching).url()).origin}/**`, (route) => route.abort());
+    // A request that was already held there may still bring the first.
+    for (const text of ["one way", "or another"]) {
+      postAs("@ada", [text]);
+      await item(page, "grace", text).waitFor();
+    }
+  }));
+
 test("the page loads older posts and keeps them live, and a deleted account's posts show as hidden", () =>
   visit(address, "deleted", async (page) => {
     await signInBoth(page);

@@ -1,6 +1,8 @@
 // What one user may put in front of others. Without these, two long replies would make a thread too large to answer
 // with, and followers with long names would make a post too large to deliver.
 
+import { AppError } from "hence";
+
 /** A thread's 51 posts must fit in a result of 4 MiB. */
 const MOST_TEXT_BYTES = 64 << 10;
 /** The names of 10,000 subscribers must fit in a request's writes, of 8 MiB. */
@@ -13,7 +15,7 @@ export function checkText(text: string) {
   // No character takes over six bytes of JSON, so few texts need measuring.
   if (6 * text.length + 2 <= MOST_TEXT_BYTES) return;
   if (text.length > MOST_TEXT_BYTES || bytesOf(JSON.stringify(text)) > MOST_TEXT_BYTES) {
-    throw new RangeError(`text must be at most ${MOST_TEXT_BYTES} bytes of JSON`);
+    throw new AppError({ message: `A text must be at most ${MOST_TEXT_BYTES} bytes of JSON` });
   }
 }
 

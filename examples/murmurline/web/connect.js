@@ -1,5 +1,8 @@
 import { Client } from "./sdk/index.js";
 
+/** What to tell the user of a call's error. */
+export const reason = (error) => (error.data?.issues?.[0] ?? error.data ?? error).message;
+
 /** Waits for someone to sign in with the form in `section`. Returns their id, and functions that call and watch the app as them. */
 export async function connect(section, suggestedName, settings) {
   // A test rig may hand over the app's key, which needs no sign-in. `serve.mjs` never does.
@@ -28,7 +31,7 @@ function signIn(section, suggestedName, client) {
     form.onsubmit = (event) => {
       event.preventDefault();
       client.call(event.submitter.value, Object.fromEntries(new FormData(form))).then(signedIn, (error) => {
-        section.querySelector(".error").textContent = (error.data?.issues?.[0] ?? error.data ?? error).message;
+        section.querySelector(".error").textContent = reason(error);
       });
     };
   });
