@@ -71,6 +71,7 @@ args:
   - join
   - --name=$(POD)
   - --address=$(POD_IP)
+  - --machine=$(MACHINE)
   - --zone={{ .zone.name }}
   - --data=/var/lib/hence/node
   - --cores={{ $size.cores }}

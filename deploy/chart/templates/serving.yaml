@@ -14,14 +14,26 @@ spec:
     - { name: calls, port: {{ $serving.httpsSecret | empty | ternary 80 443 }}, targetPort: 7700 }
 {{- range $zone := .Values.zones }}
 {{- $group := dict "root" $ "kind" "serving" "zone" $zone }}
+{{- $deployment := print $name "-serving-" (lower $zone.name) }}
+{{- /* An upgrade that removes `replicas` leaves one pod. So once it has been set it stays, at the number that there are. */}}
+{{- $replicas := $serving.min }}
+{{- if $serving.max }}
+{{- $live := lookup "apps/v1" "Deployment" $.Release.Namespace $deployment }}
+{{- $autoscaler := lookup "autoscaling/v2" "HorizontalPodAutoscaler" $.Release.Namespace $deployment }}
+{{- $wasSet := and $live (or (not $autoscaler) (dig "metadata" "annotations" "hence/sets-replicas" "" $live)) }}
+{{- $replicas = and $wasSet (max $serving.min $live.spec.replicas) }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: Deployment
 metadata:
-  name: {{ $name }}-serving-{{ $zone.name }}
+  name: {{ $deployment }}
+  {{- if and $serving.max $replicas }}
+  annotations: { hence/sets-replicas: "true" }
+  {{- end }}
 spec:
-  {{- if not $serving.max }}
-  replicas: {{ $serving.min }}
+  {{- if or $replicas (not $serving.max) }}
+  replicas: {{ $replicas }}
   {{- end }}
   # A new pod's cache is empty, so few are replaced at a time.
   minReadySeconds: 60
@@ -56,9 +68,9 @@ spec:
 apiVersion: autoscaling/v2
 kind: HorizontalPodAutoscaler
 metadata:
-  name: {{ $name }}-serving-{{ $zone.name }}
+  name: {{ $deployment }}
 spec:
-  scaleTargetRef: { apiVersion: apps/v1, kind: Deployment, name: {{ $name }}-serving-{{ $zone.name }} }
+  scaleTargetRef: { apiVersion: apps/v1, kind: Deployment, name: {{ $deployment }} }
   minReplicas: {{ $serving.min }}
   maxReplicas: {{ $serving.max }}
   metrics:

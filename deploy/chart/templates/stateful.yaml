@@ -27,7 +27,7 @@ spec:
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ $name }}-{{ $kind }}-{{ $zone.name }}
+  name: {{ $name }}-{{ $kind }}-{{ lower $zone.name }}
 spec:
   serviceName: {{ $name }}-nodes
   replicas: {{ index $zone $kind }}
@@ -49,7 +49,6 @@ spec:
         - { name: cluster, secret: { secretName: {{ $.Values.clusterSecret | quote }} } }
       containers:
         - {{- include "hence.node" $group | nindent 10 }}
-            - --machine=$(MACHINE)
             - --roles={{ eq $kind "control" | ternary "controller" "storage" }}
           readinessProbe:
             httpGet: { path: /health/ready, port: 7707 }
