@@ -366,7 +366,7 @@ declare module "hence" {
   /** These sort in this order: `null`, `false`, `true`, numbers, and strings by their UTF-8 bytes. */
   export type IndexPart = null | boolean | number | string;
 
-  /** One place where an index lists a record. With the record's id and field, it must be under 1,000 bytes. */
+  /** One place where an index lists a record. With the record's id and field, it may take about 1,000 bytes. */
   export interface IndexEntry {
     /** The list that it is in, such as a tag. */
     in: string;
