@@ -4,8 +4,7 @@
 //! of that, and has closed all that it had stamped by then.
 
 use hence_causal::{Time, View, rules};
-use hence_lattice::Family;
-use hence_wire::import::{Import, Phase};
+use hence_wire::import::Phase;
 use hence_wire::map::Map;
 use hence_wire::message::append::{Attempt, Verdict};
 
@@ -19,19 +18,13 @@ pub fn objection(attempt: &Attempt, map: &Map) -> Option<Verdict> {
         Phase::Committing => Some(Verdict::NotNow),
         phase => missed(phase).map(behind),
     };
-    // The map does not keep the earlier ones' families, and few attempts are that old.
+    let is_of_app =
+        attempt.commit().and_then(|it| it.code.as_ref()).is_some_and(|code| code.app == import.app);
+    // Earlier imports count for every app, as few attempts are that old.
     let of_earlier = || import.earlier.iter().rev().find(|it| time_of(it.phase).is_some());
-    verdict
-        .filter(|_| writes_beside(attempt, import, map))
-        .or_else(|| missed(of_earlier()?.phase).map(behind))
+    verdict.filter(|_| is_of_app).or_else(|| missed(of_earlier()?.phase).map(behind))
 }
 
 fn time_of(phase: Phase) -> Option<Time> {
     if let Phase::Committed(time) | Phase::Done(time) = phase { Some(time) } else { None }
-}
-
-fn writes_beside(attempt: &Attempt, import: &Import, map: &Map) -> bool {
-    let namespace = map.namespace(&import.app);
-    let mut families = import.families.iter().map(|(name, it)| Family::new(namespace, name, it.kind));
-    families.any(|family| attempt.writes().iter().any(|write| write.family == family))
 }
