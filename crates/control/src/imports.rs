@@ -24,6 +24,7 @@ use hence_lattice::{Place, Span, Text, Write};
 use hence_wire::ballot::Edition;
 use hence_wire::deletion::Deletions;
 use hence_wire::import::{Import, ImportEdit, MAX_PARTS, Phase};
+use hence_wire::level::Level;
 use hence_wire::map::{App, Map, NodeId, Range, Role};
 use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdict};
 use hence_wire::message::control::{Detail, Report};
@@ -48,7 +49,7 @@ pub fn apply(edit: &ImportEdit, map: &mut Map) -> Result<(), String> {
                 let is_same = (&last.app, &last.name) == (app, name);
                 if !last.is_over() {
                     let is_resumed = is_same && last.ends.len() == *parts as usize;
-                    return if is_resumed { resume(last, known) } else { Err(in_the_way(last)) };
+                    return if is_resumed { resume(last, known, map.level) } else { Err(in_the_way(last)) };
                 }
                 let is_moot = match last.phase {
                     Phase::Aborted => *follows != Some(last.id),
@@ -114,8 +115,8 @@ fn begin_tracking(last: Option<&mut Import>, deletions: &mut Deletions) {
     }
 }
 
-/// Takes in the families that have been deployed since it began.
-fn resume(import: &mut Import, app: &App) -> Result<(), String> {
+/// Takes in the families that have been deployed since it began, or whose indexes have been closed.
+fn resume(import: &mut Import, app: &App, level: Level) -> Result<(), String> {
     // Only an earlier build lets a deploy do this.
     if let Some(name) = changed_family(import, app) {
         return Err(format!(
@@ -124,8 +125,10 @@ fn resume(import: &mut Import, app: &App) -> Result<(), String> {
             import.app
         ));
     }
-    for (name, declared) in hence_jobs::imports::families_of(app) {
-        import.families.entry(name).or_insert(declared);
+    if import.phase == Phase::Staging {
+        for (name, declared) in crate::indexes::families_for_import(app, level)? {
+            import.families.entry(name).or_insert(declared);
+        }
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use hence_lattice::Text;
 use hence_store::import::MAX_LINE_BYTES;
-use hence_wire::import::Import;
+use hence_wire::import;
 use hence_wire::index::{Index, Phase};
 use hence_wire::level::Level;
 use hence_wire::map::{App, Map};
@@ -25,12 +25,18 @@ pub fn allow_builds(map: &Map, app: &str) -> bool {
         && map.import.as_ref().is_none_or(|it| it.is_over() || it.app != app)
 }
 
-/// Comes before an import of this `name` begins. With no `files`, which must be all its input, it closes every index of the app.
+/// Comes before an import of this `name` begins or is resumed. With no `files`, which must be all its input, it closes every index of the app.
 pub fn close(cluster: &Cluster, app: &str, name: Option<&str>, files: Option<&[PathBuf]>) -> Result<()> {
-    let has_begun = |map: &Map| {
-        let is_done =
-            |last: &Import| last.phase.done().is_some() && last.app == app && name == Some(&last.name);
-        map.import.as_ref().is_some_and(|last| !last.is_over() || is_done(last))
+    let reads_nothing = |map: &Map| {
+        map.import.as_ref().is_some_and(|last| {
+            let is_same = last.app == app && last.name == name.unwrap_or_default();
+            match last.phase {
+                import::Phase::Staging => !is_same,
+                import::Phase::Committing | import::Phase::Committed(_) => true,
+                import::Phase::Done(_) => is_same && name.is_some(),
+                import::Phase::Aborted => false,
+            }
+        })
     };
     let map = cluster.status()?.map;
     let deployed = app_named(&map, app)?;
@@ -45,7 +51,7 @@ pub fn close(cluster: &Cluster, app: &str, name: Option<&str>, files: Option<&[P
         let deployed = app_named(&map, app)?;
         let is_named = |_: &Text, index: &Index| !unnamed.contains(&index.family);
         let is_closed = |name: &Text| matches!(deployed.index_phases.get(name), Some(Phase::Closed(_)));
-        if has_begun(&map)
+        if reads_nothing(&map)
             || deployed.manifest.indexes.iter().all(|(name, it)| is_closed(name) || !is_named(name, it))
         {
             return Ok(());

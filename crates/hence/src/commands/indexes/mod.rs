@@ -162,7 +162,7 @@ impl<'a> Closing<'a> {
             return Ok(());
         }
         let (mark, import) = (next_mark(&status, Some(Phase::Closed(self.mark))), |map: &Map| {
-            map.import.as_ref().map(|it| it.id)
+            map.import.as_ref().map(|it| (it.id, it.is_over()))
         });
         let opened = move_on(cluster, app, still_closed.clone(), Phase::Open(mark))?;
         if import(&opened) != import(map) {
