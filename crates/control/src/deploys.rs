@@ -125,14 +125,15 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
         retired.families.entry(name.clone()).or_insert_with(|| family.clone());
     }
 
-    let mut changes_guards = app.manifest.computes_guards() || new.manifest.computes_guards();
+    let changes_guards = app.manifest.computes_guards()
+        || new.manifest.computes_guards()
+        || retired.mutations.iter().any(|(name, before)| new.manifest.guards_otherwise(name, &before.guard));
     for (name, function) in &new.manifest.functions {
         let Some(before) = retired.mutations.remove(name) else { continue };
         let change = if !function.mutation {
             format!("make the mutation {name} a query, so a retry would not get its first outcome")
         } else if before.guard.is_none() || retired.once_unguarded.contains(name) {
             retired.once_unguarded.extend(function.guard.is_some().then(|| name.clone()));
-            changes_guards |= function.guard != before.guard;
             continue;
         } else if function.guard != before.guard {
             let describe =
@@ -323,6 +324,18 @@ mod tests {
             deploy(&mut app, code(id, names), &[], id as u64).unwrap();
         }
         assert_eq!(app.present_name(&"a".into()), "b");
+    }
+
+    #[test]
+    fn a_route_that_gains_a_guard_under_another_name_changes_the_guards() {
+        for (route, changes) in [("POST /add/:id", true), ("POST /other/:id", false)] {
+            let mut app =
+                App::new(code(0, &["POST /add/:who"]), Scale { min: 0, max: 1, idle: Default::default() });
+            let mut new = code(1, &[route]);
+            new.manifest.functions.values_mut().for_each(|it| it.guard = Some("id".into()));
+            deploy(&mut app, new, &[], 1).unwrap();
+            assert_eq!(app.retired.guard_change.is_some(), changes, "{route}");
+        }
     }
 
     #[test]

@@ -96,6 +96,21 @@ fn looseness(function: &str) -> impl Iterator<Item = Option<usize>> {
     function.split('/').map(|segment| [':', '*'].iter().position(|&sign| segment.starts_with(sign)))
 }
 
+/// Whether these functions are routes that may both match some request. A route's name changes with its parameters' names,
+/// so one that overlaps it may have taken its place.
+pub fn overlap(one: &str, other: &str) -> bool {
+    let (Some((method, one)), Some((other_method, other))) = (parts(one), parts(other)) else { return false };
+    let (mut one, mut other) = (one.split('/'), other.split('/'));
+    method == other_method
+        && loop {
+            match (one.next(), other.next()) {
+                (Some(a), Some(b)) if a.starts_with('*') || b.starts_with('*') => break true,
+                (Some(a), Some(b)) if a == b || a.starts_with(':') || b.starts_with(':') => {}
+                rest => break rest == (None, None),
+            }
+        }
+}
+
 /// The names that a pattern gives to parts of a path.
 pub fn parameters(pattern: &str) -> impl Iterator<Item = &str> {
     pattern.split('/').filter_map(|segment| segment.strip_prefix([':', '*']))

@@ -39,9 +39,7 @@ pub fn objection(attempt: &Attempt, cx: &Context) -> Option<Verdict> {
 
 /// Whether the map's code might have given this attempt of other code another guard. The map may be the older of the two.
 fn guards_differ(attempt: &Attempt, code: &CodeOfRun, app: &App) -> bool {
-    let differs = |name: &str, guard: &Option<Text>| {
-        app.manifest.functions.get(name).is_some_and(|it| it.guard != *guard)
-    };
+    let differs = |name: &str, guard: &Option<Text>| app.manifest.guards_otherwise(name, guard);
     let has_other_guard = |it: &FunctionOfRun| differs(&it.name, &it.guard);
     // Its callees are not named, so any function of its code may be one.
     let may_have_called_one = || {

@@ -2,6 +2,7 @@
 
 use hence_lattice::{Family, Kind, Op, Write};
 use hence_ledger::Tuning;
+use hence_wire::import::{Import, Phase};
 use hence_wire::index::Index;
 use hence_wire::level::Since;
 use hence_wire::map::{App, CodeId, Declaration, Deploy, Function, Manifest, Scale};
@@ -62,6 +63,59 @@ fn rule_671_code_that_the_map_has_forgotten_may_have_called_what_has_gained_a_gu
         let commit = Commit { writes: script.attempt(key).writes().to_vec(), code, ..Commit::default() };
         let attempt = Attempt { purpose: Purpose::Commit(commit), ..script.attempt(key) };
         assert_eq!(matches!(script.ask(attempt), Verdict::OtherCode), has_callees);
+    }
+}
+
+/// An attempt of a function of the app's code 1.
+fn attempt_of(script: &mut Script, key: u8, app: &str, name: &str, guard: Option<&str>) -> Attempt {
+    let function = FunctionOfRun { name: name.into(), guard: guard.map(Into::into), has_callees: false };
+    let function = Since(Some(function.into()));
+    let code = Some(CodeOfRun { app: app.into(), id: CodeId(1), computes_guards: false, function });
+    let plain = script.attempt(key.into());
+    let commit = Commit { writes: plain.writes().to_vec(), code, ..Commit::default() };
+    Attempt { guard: guard.map(|_| key.into()), purpose: Purpose::Commit(commit), ..plain }
+}
+
+#[test]
+fn rule_671_a_route_that_has_gone_does_not_cross_the_guard_of_one_that_has_its_paths() {
+    let mut script = Script::new(3, Tuning::default());
+    let guarded = Function { mutation: true, guard: Some("id".into()), ..Function::default() };
+    let functions =
+        [("POST /add/:id".into(), guarded), ("POST /free/:id".into(), Function::default())].into();
+    let deploy =
+        Deploy { code: CodeId(2), code_bytes: 0, manifest: Manifest { functions, ..Manifest::default() } };
+    let app = App::new(deploy, Scale { min: 0, max: 1, idle: seconds(1) });
+    script.edit(|map| map.apps.extend([("app".into(), app.clone())]));
+    script.wait(seconds(1));
+    let routes = [
+        ("POST /add/:who", None, true),
+        ("POST /add/:who", Some("who"), true),
+        ("POST /add/ann", None, true),
+        ("POST /*all", None, true),
+        // This ledger may be the one that has not heard of a deploy.
+        ("POST /free/:who", Some("who"), true),
+        ("POST /free/:who", None, false),
+        ("PUT /add/:who", None, false),
+        ("POST /add/:who/more", None, false),
+        ("POST /add", None, false),
+    ];
+    for (key, (name, guard, is_refused)) in (1..).zip(routes) {
+        let attempt = attempt_of(&mut script, key, "app", name, guard);
+        assert_eq!(matches!(script.ask(attempt), Verdict::OtherCode), is_refused, "{name}, {guard:?}");
+    }
+}
+
+#[test]
+fn rule_363_an_import_holds_its_apps_guards_whatever_they_write_and_no_other_apps() {
+    let mut script = Script::new(3, Tuning::default());
+    let (id, name, ends, earlier) = Default::default();
+    let families = [("banned".into(), Declaration::of(Kind::Register))].into();
+    let import = Import { id, app: "app".into(), name, families, ends, phase: Phase::Committing, earlier };
+    script.edit(|map| map.import = Some(import.clone()));
+    script.wait(seconds(1));
+    for (key, app) in [(1, "app"), (2, "other")] {
+        let attempt = attempt_of(&mut script, key, app, "order", Some("user"));
+        assert_eq!(matches!(script.ask(attempt), Verdict::NotNow), app == "app");
     }
 }
 

@@ -175,6 +175,16 @@ impl Manifest {
         self.functions.values().any(|function| function.computes_guard)
     }
 
+    /// Whether this code may give another guard to the requests of a function of other code, which has that name and guard.
+    pub fn guards_otherwise(&self, name: &str, guard: &Option<Text>) -> bool {
+        match self.functions.get(name) {
+            Some(same) => same.guard != *guard,
+            None => (self.functions.iter()).any(|(route, it)| {
+                (it.guard.is_some() || guard.is_some()) && crate::route::overlap(name, route)
+            }),
+        }
+    }
+
     /// What stands for its `app` in the names of families, guards and receipts.
     pub fn namespace<'a>(&'a self, app: &'a str) -> &'a str {
         self.namespace.as_deref().unwrap_or(app)
