@@ -107,15 +107,19 @@ const DATES: &str = r#"
 #[test]
 fn no_value_is_too_large_or_too_deep_for_a_stream_and_no_large_one_hides_an_expiry() {
     let more = r#"
-        export const large = mutation((ctx, id: string) => posts.put(ctx, id, Array(2_600_000).fill({})));
+        export const large = mutation((ctx, id: string) => posts.put(ctx, id, "x".repeat(7_800_000)));
         export const deep = mutation((ctx) => posts.put(ctx, "deep", JSON.parse("[".repeat(1000) + "]".repeat(1000))));
         export const expire = mutation((ctx) => ["large", "small"].forEach((id) => posts.clear(ctx, id, { at: ctx.now() - 29_000 })));"#;
     let (cluster, mut client) = crate::indexes::serving(&format!("{APP}{more}"));
-    client.call("large", json!("large")).ok();
+    // To put so many objects takes most of a call's time.
+    let objects = json!({ "family": "posts", "id": "large", "value": vec![json!({}); 2_600_000] });
+    succeeds(cluster.command("import app").arg(crate::indexes::lines(&cluster, [objects])));
+    client.call("large", json!("long")).ok();
     client.call("deep", json!({})).ok();
     client.call("put", json!({ "small": 1 })).ok();
     let lines = drain(&cluster, "app");
-    assert_eq!(lines.lines().count(), 3);
+    assert_eq!(lines.lines().count(), 4);
+    assert!(lines.contains(&"x".repeat(7_800_000)));
     assert!(lines.contains(&format!(r#""value":{}{}}}"#, "[".repeat(1000), "]".repeat(1000))));
     assert_eq!(lines.matches("{}").count(), 2_600_000);
 

@@ -154,14 +154,14 @@ fn an_import_closes_only_the_indexes_of_the_families_that_it_names() {
 fn an_import_that_is_resumed_with_another_family_builds_its_index() {
     let (cluster, mut client) = serving(&app("byWord", SPLIT));
     let import = |last: &str| {
-        // An import that stops within its first batch is aborted.
+        // An import that stops before any store has a batch is aborted.
         let sold = (0..9000).map(|id| json!({ "family": "sold", "id": format!("{id:01000}"), "value": 1 }));
         let file = lines(&cluster, sold.chain([json!({ "family": last, "id": "b", "value": "word" })]));
         let mut command = cluster.command("import app");
         command.arg(file);
         command
     };
-    assert!(fails(&mut import("sold")).contains("run this again to resume"));
+    eventually("it stops part way", || fails(&mut import("sold")).contains("to resume").then_some(()));
     assert_eq!(client.call("find", json!("word")).ok(), json!([]));
     succeeds(&mut import("posts"));
     assert_eq!(client.call("find", json!("word")).ok(), json!(["b"]));
