@@ -31,6 +31,8 @@ const KEEP: Duration = Duration::from_secs(30);
 /// One span's records from before the relay's own.
 struct Past {
     span: Span,
+    /// The time after which they were asked for.
+    start: Time,
     records: Recent,
     /// `None` once they have come.
     follower: Option<Follower>,
@@ -84,7 +86,7 @@ impl Backfill {
                 frontier.since(start)
             );
             let follower = Some(Follower::replay(start, vec![span]));
-            self.past = Some(Past { span, records: Recent::new(start), follower, began: now });
+            self.past = Some(Past { span, start, records: Recent::new(start), follower, began: now });
         }
         let messages = vec![Watch::Subscribe { span, after: Some(after), keys }];
         self.waiters.insert(cache, Waiter { after, messages });
@@ -126,26 +128,31 @@ impl Backfill {
         self.past.take().and_then(|past| past.follower).into_iter().for_each(|follower| follower.stop(io));
     }
 
-    /// Takes in what has come, until it meets the relay's `recent` records. Returns when it next needs a turn.
+    /// Returns when it next needs a turn.
     pub fn poll(&mut self, map: &Map, recent: Option<&Recent>, io: &mut dyn Io) -> Moment {
+        self.take_in(recent, io);
+        self.follower().map_or(Moment::NEVER, |follower| follower.poll(map, io))
+    }
+
+    /// Takes in what has come, until it meets the relay's `recent` records.
+    fn take_in(&mut self, recent: Option<&Recent>, io: &mut dyn Io) {
         let now = io.now();
         self.past.take_if(|past| past.follower.is_none() && now.since(past.began) > KEEP);
-        let Some(Past { span, records, follower: stream, began }) = &mut self.past else {
-            return Moment::NEVER;
-        };
-        let Some(follower) = stream else { return Moment::NEVER };
+        let Some(Past { span, start, records, follower: stream, began }) = &mut self.past else { return };
+        let Some(follower) = stream else { return };
         let advance = follower.advance();
         let is_lost = follower.trimmed() || advance.as_ref().is_some_and(Advance::has_bulk_record);
         let Some(recent) = recent.filter(|_| !is_lost && now.since(*began) < LONGEST_WAIT) else {
-            self.give_up(recent.map_or(Time::ZERO, Recent::frontier), io);
-            return Moment::NEVER;
+            return self.give_up(recent.map_or(Time::ZERO, Recent::frontier), io);
         };
         advance.into_iter().for_each(|it| records.push(stretch(it), span.fraction()));
-        if recent.after(records.frontier()).is_none() {
-            return follower.poll(map, io);
+        // What did not fit would not fit the next time either.
+        if records.start() > *start {
+            self.given_up_through = self.given_up_through.max(records.start());
         }
-        stream.take().into_iter().for_each(|follower| follower.stop(io));
-        Moment::NEVER
+        if recent.after(records.frontier()).is_some() {
+            stream.take().into_iter().for_each(|follower| follower.stop(io));
+        }
     }
 
     /// Once the records have come, or never will, returns the waiting caches' messages to be taken again.
@@ -165,4 +172,39 @@ fn stretch(advance: Advance) -> Arc<Stretch> {
     let writes = advance.records.iter().flat_map(|record| &record.writes);
     let tags = Vec::from_iter(writes.flat_map(|write| write.ids.iter().map(|id| Tag::of(write.family, id))));
     Arc::new(Stretch::new(advance, tags.into_iter()))
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_causal::{Stamp, View};
+    use hence_lattice::{Count, Family, Kind, Op, Origin, Record, Write};
+
+    use super::*;
+    use crate::outbox::Outbox;
+    use crate::recent::MAX_TAGS;
+
+    #[test]
+    fn a_gap_with_more_keys_than_can_be_kept_is_fetched_only_once() {
+        let (mut backfill, mut io) = (Backfill::default(), Outbox::default());
+        let (after, keys) = (Time(10_000_000), 1 << 16);
+        let frontier = Time(after.0 + (3 * MAX_TAGS / keys) as u64);
+        let wait =
+            |it: &mut Backfill| it.fetch(Peer::Caller(1), (Span::ALL, after, 1), frontier, after, Moment(0));
+        assert!(wait(&mut backfill));
+        let (family, ids) =
+            (Family::new("app", "counts", Kind::Counter), (0..keys).map(|id| id.to_string().into()));
+        let writes = vec![Write { family, op: Op::Add(Count(1)), ids: ids.collect() }];
+        let record =
+            Arc::new(Record { origin: Origin::new(Stamp::new(frontier, 0), View::default()), writes });
+        for time in after.0..frontier.0 {
+            let advance =
+                Advance { after: Time(time), frontier: Time(time + 1), records: vec![record.clone()] };
+            let stretch = Stretch::new(advance, (0..keys).map(|tag| Tag(tag as u64)));
+            backfill.past.as_mut().unwrap().records.push(Arc::new(stretch), 1.0);
+        }
+        let recent = Recent::new(frontier);
+        backfill.take_in(Some(&recent), &mut io);
+        assert_eq!(backfill.release(Some(&recent)).len(), 1);
+        assert!(backfill.gap(Span::ALL, after, &recent).is_none() && !wait(&mut backfill));
+    }
 }

@@ -22,7 +22,7 @@ const MAX_KEEP: Duration = Duration::from_secs(30);
 pub const MAX_BYTES: usize = 32 << 20;
 /// For how long tags are kept after their records, and how many at most.
 const KEEP_TAGS: Duration = Duration::from_secs(120);
-const MAX_TAGS: usize = 4 << 20;
+pub const MAX_TAGS: usize = 4 << 20;
 
 /// The request for a watch waits for a tick, and its cache may be as far behind as the latest of its other relays.
 const SEARCHED_STRETCHES: usize = 32;
@@ -170,7 +170,7 @@ impl Recent {
     }
 
     /// It knows every tag that was written after this.
-    fn start(&self) -> Time {
+    pub fn start(&self) -> Time {
         self.older.front().or(self.newer.front()).map_or(self.frontier, |oldest| oldest.after)
     }
 

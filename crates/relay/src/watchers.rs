@@ -33,7 +33,7 @@ const WHOLE_SWEEP: usize = PIECES + 1;
 /// So many tags are fetched from memory together.
 const PREFETCHED: usize = 32;
 /// The table's limit, unless the relay is told of its machine's memory.
-const USUAL_LIMIT: usize = 1 << 30;
+pub const USUAL_LIMIT: usize = 1 << 30;
 /// One step of asking for room names a key for this many bytes of the limit, so that few more go than must.
 const BYTES_A_SPARED_KEY: usize = 4096;
 
