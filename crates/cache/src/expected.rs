@@ -10,10 +10,11 @@ use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use hence_causal::{Time, rules};
 use hence_lattice::{Change, Key, Tag};
+use hence_wire::message::read::Fill;
 use hence_wire::message::watch::Changed;
 use hence_wire::{Moment, Shrinking};
 
-/// Each fill goes through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
+/// Each fill looks through all of its key's changes. There are one or two for a tick, and a fetch takes a few ticks.
 const MAX_CHANGES: usize = 256;
 
 #[derive(Default)]
@@ -47,9 +48,20 @@ fn weight(key: &Key, change: &Change) -> usize {
     size_of::<Key>() + key.id.len() + change.weight()
 }
 
+impl Run {
+    fn after(&self, time: Time) -> impl Iterator<Item = &(Key, Change)> {
+        self.changes.iter().filter(move |(_, change)| change.last > time || !rules::holds(12))
+    }
+}
+
 impl Expected {
     pub fn contains(&self, tag: Tag) -> bool {
         self.by_tag.contains_key(&tag)
+    }
+
+    /// Whether a key has changed since it was first expected.
+    pub fn has_changed(&self, tag: Tag) -> bool {
+        self.bytes > 0 && self.by_tag.get(&tag).is_some_and(|fills| fills.run.is_some())
     }
 
     pub fn begin(&mut self, tag: Tag) {
@@ -97,19 +109,19 @@ impl Expected {
         }
     }
 
-    /// The weight of the changes that a fill would go through.
-    pub fn bytes_of(&self, tag: Tag) -> usize {
-        self.by_tag.get(&tag).and_then(|fills| fills.run.as_ref()).map_or(0, |run| run.bytes)
+    /// The weight of the changes that a fill lacks.
+    pub fn bytes_lacked_by(&self, tag: Tag, fill: &Fill) -> usize {
+        let run = self.by_tag.get(&tag).and_then(|fills| fills.run.as_ref());
+        run.map_or(0, |run| run.after(fill.since).map(|(key, change)| weight(key, change)).sum())
     }
 
-    /// Ends one fill. If it has a value that holds `through` some time, and no later change has been dropped,
-    /// returns the changes in order of time.
-    pub fn end(&mut self, tag: Tag, through: Option<Time>) -> Option<Vec<(Key, Change)>> {
+    /// Ends one fill. If it has a value, and none of the changes that this lacks has been dropped, returns those in order of time.
+    pub fn end(&mut self, tag: Tag, fill: Option<&Fill>) -> Option<Vec<(Key, Change)>> {
         let Entry::Occupied(mut entry) = self.by_tag.entry(tag) else { return None };
         let (Fills { count, run }, empty) = (entry.get_mut(), Run::default());
         let run = run.as_deref().unwrap_or(&empty);
-        let is_unbroken = through.is_some_and(|through| through >= run.cut || !rules::holds(50));
-        let mut changes = is_unbroken.then(|| Vec::from_iter(run.changes.iter().cloned()));
+        let fill = fill.filter(|fill| fill.through >= run.cut || !rules::holds(50));
+        let mut changes = fill.map(|fill| Vec::from_iter(run.after(fill.since).cloned()));
         *count -= 1;
         if *count == 0 {
             self.bytes -= run.bytes;

@@ -44,3 +44,15 @@ fn large_changes_are_counted_in_bytes() {
     let is_cached = [90, 99].map(|time| after_fill(&mut cache, &key, Value::Register(None), time).is_some());
     assert_eq!(is_cached, [false, true]);
 }
+
+#[test]
+fn a_fill_pays_only_for_the_changes_that_it_lacks() {
+    let key = Key { family: Family::new("app", "likes", Kind::Counter), id: "id".into() };
+    let [fresh, old] = [199u64, 100].map(|time| {
+        let mut cache = after_changes(&key, Op::Add(Count(1)), 200);
+        let value = after_fill(&mut cache, &key, Value::Counter(Count(time.into())), time);
+        assert_eq!(value, Some(Value::Counter(Count(200))));
+        cache.merged_bytes()
+    });
+    assert_eq!(100 * fresh, old);
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use hence_lattice::{Count, Key, Kind, Op, Place, Selector, Value, Write};
 use hence_simnet::Fate;
+use hence_wire::map::Role;
 use hence_wire::message::read::{Read, Unable};
 use hence_wire::{Message, codec};
 
@@ -167,4 +168,25 @@ fn a_read_stops_fetching_once_it_has_an_answers_worth() {
         cluster.read(&Vec::from_iter(keys.iter().map(|key| (key, Selector::Whole)))).unwrap();
         assert!(fetched.get() < 130 << 20, "{fetched:?} of {count} values");
     }
+}
+
+/// While the stores are slow, a wide query reads its keys seldom. Were they dropped for that, the stores would stay slow.
+#[test]
+fn busy_keys_that_nobody_reads_are_kept_for_longer_while_misses_are_slow() {
+    let are_kept = [0, 400].map(|stall| {
+        let mut cluster = Cluster::found(1, &[("names", Kind::Register)]);
+        let key = key("names", Kind::Register, "busy");
+        let stores = Vec::from_iter(cluster.map.with_role(Role::Store).map(|(_, at)| at));
+        let delay = Duration::from_millis(stall)..Duration::from_millis(stall + 1);
+        let (world, (_, cache)) = (&mut cluster.world, cluster.map.with_role(Role::Cache).next().unwrap());
+        stores.iter().for_each(|&it| world.set_delay(world.host_of(it), world.host_of(cache), delay.clone()));
+        cluster.read(&[(&key, Selector::Whole)]).unwrap();
+        for number in 0..100 {
+            cluster.write(vec![(key.clone(), Op::Assign(Some(number.to_string().as_str().into())))]);
+            cluster.world.run_for(Duration::from_millis(20));
+        }
+        let snapshot = cluster.reader.frontier();
+        cluster.reader.value((key.tag(), key.family, &key.id), snapshot, None).is_some()
+    });
+    assert_eq!(are_kept, [false, true]);
 }
