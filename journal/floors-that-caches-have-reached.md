@@ -18,11 +18,19 @@ That table subtracts from the measured waits, so it supposes that all were for t
 |---|---|
 | A gateway puts off raising its floor until its cache is there | Not built. It would cost barriers nothing on sound machines. But a grant's floor must count as soon as its lease does, or an unseen pause could let a request miss a barrier. So whole grants would have to wait, which a broker's short lease has no room for |
 | Trail by 200 ms everywhere | Tried. A barrier that waits out the trail can still meet a gateway's death, and then waits out its lease too. In the simulated evening that took barriers' p99 to 811 ms, over the limit of 750 |
-| **Trail by up to 200 ms with direct leases, and by 40 with brokers** | Chosen |
+| **Trail by up to 200 ms with direct leases, and by 40 with brokers** | Chosen at first |
 
 **The gain,** on [49 machines](runs/forty-nine-machines-before-and-after.md) and together with other changes: 1.7% of reads waited over 10 ms, where 14% had. The slowest 1% of those waits began at 14 ms, and not at 160.
 
 **The price.** From 21 gateways to 128, a barrier takes 160 ms longer. With four or fewer nothing changes. An independent test with 22 gateways timed calm barriers at 220 ms, against 56.
 Across a gateway's death the longest took 1,397 to 1,442 ms, against 1,253 to 1,279. That is 1.25 leases from the death, and the trail before it. A shorter lease would win that back, but would lapse sooner when controllers stall, so we left it.
 
-**What is left.** Over 128 gateways, which is the brief's own size, reads still wait for a late cache. To end that, a barrier needs a higher limit while machines die, or brokers need shorter leases.
+## Offers
+
+That price broke the promise of 1.25 leases, and over 128 gateways reads still waited for a late cache. The first option above turned out to be possible with two floors. The one that a grant insists on trails by 200 ms, and counts as soon as its lease does.
+A later one is only offered, and a gateway takes it as far as its cache has come. No clock is involved, as a controller still clears only what each gateway has reported. [The bug's entry](bugs/barriers-waited-for-the-trail-and-a-death.md) has the cost.
+
+| Other options | |
+|---|---|
+| Shorten direct leases by the trail | Not built. It would need twice the renewals to ride out the same stalls, and would not help brokers |
+| A gateway promises to raise its floor 200 ms later | Unsafe. A pause that its clocks miss would put that off, and other machines' clocks confirm only its lease |

@@ -44,7 +44,7 @@ impl Attached {
 }
 
 pub struct Apps {
-    regions: Regions,
+    pub regions: Regions,
     apps: Table<Text, App>,
     pub executors: Table<Peer, Attached>,
     last_region: RegionId,

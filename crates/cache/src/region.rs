@@ -277,12 +277,15 @@ pub(crate) fn acquire(word: &AtomicU64) -> u64 {
 /// A machine's regions, by app. Its agent hands them to executors, and its cache server fills them.
 /// A region lasts for as long as either has a use for it.
 #[derive(Clone, Default)]
-pub struct Regions(Arc<Mutex<BTreeMap<Text, Weak<Region>>>>);
+pub struct Regions {
+    by_app: Arc<Mutex<BTreeMap<Text, Weak<Region>>>>,
+    frontier: Arc<AtomicU64>,
+}
 
 impl Regions {
     /// The app's region, which is made from two `random` numbers if it has none.
     pub fn open(&self, app: &str, mut random: impl FnMut() -> u64) -> io::Result<Arc<Region>> {
-        let mut regions = self.0.lock().expect("nothing panics while it holds the lock");
+        let mut regions = self.by_app.lock().expect("nothing panics while it holds the lock");
         regions.retain(|_, region| region.strong_count() > 0);
         if let Some(region) = regions.get(app).and_then(Weak::upgrade) {
             return Ok(region);
@@ -294,6 +297,15 @@ impl Regions {
 
     /// The app's region, if it has one.
     pub fn get(&self, app: &str) -> Option<Arc<Region>> {
-        self.0.lock().expect("nothing panics while it holds the lock").get(app)?.upgrade()
+        self.by_app.lock().expect("nothing panics while it holds the lock").get(app)?.upgrade()
+    }
+
+    /// The cache's frontier as of its server's last turn, for the machine's gateway. It is zero while nothing uses the cache.
+    pub fn frontier(&self) -> Time {
+        Time(self.frontier.load(Relaxed))
+    }
+
+    pub fn set_frontier(&self, frontier: Time) {
+        self.frontier.store(frontier.0, Relaxed);
     }
 }

@@ -14,7 +14,7 @@
 //! renewal, which nobody carries, makes a holder or extends a lease.
 //!
 //! In a large fleet the holders are **brokers**: relays that each renew for many gateways, and answer for their floors and maps.
-//! Their leases are shorter, so a barrier waits less for a gateway that has died.
+//! Their leases are as short as those gateways can do with, so a barrier waits less for one that has died.
 //!
 //! A gateway that leaves **gives its lease back**: it ends the lease for good, and only then says so. Nothing waits for it after that.
 //!
@@ -48,16 +48,13 @@ use hence_wire::message::append::{Append, Attempt, Claim, Issued, Purpose, Verdi
 use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::message::floors::{FloorReport, Round};
 use hence_wire::message::probe::Reading;
-use hence_wire::{Io, Moment, Peer};
+use hence_wire::{Io, Moment, Peer, Settings};
 
 use crate::holders::{Holder, Holders};
 use crate::rounds::{self, Contact, Rounds};
+use crate::trail::Trail;
 
 const PROBE_AGAIN: Duration = Duration::from_millis(50);
-/// The floor trails the frontier, so that it is a snapshot that executors have already reached.
-const TRAILING_TICKS: f32 = 2.0;
-/// It trails by less for a barrier. Requests then wait for a cache that is later than this.
-const TRAILING_TICKS_FOR_A_BARRIER: f32 = 0.5;
 
 enum Probe {
     /// Any answer to `id` will do, as it is new with each start and each council.
@@ -80,18 +77,16 @@ pub struct Leases {
     term: Option<u64>,
     /// Since when most of the council has been known to know of it.
     council_known: Option<Moment>,
-    /// The lengths that it grants to a gateway and to a broker.
-    lengths: (Duration, Duration),
+    /// Those that it started with, for the lengths of leases.
+    settings: Settings,
     /// How long it waits for the longest to run out.
     lease: Duration,
     started: Moment,
     /// Names this process's clock in its grants.
     clock: u64,
     probe: Probe,
-    /// Frontiers that are too fresh to be the floor, and when each came.
-    fresh: VecDeque<(Moment, Time)>,
     frontier: Time,
-    floor: Time,
+    trail: Trail,
     /// Recent floors, and when the last grant below each will have run out.
     aging: VecDeque<(Moment, Time)>,
     /// Every grant that is still good carried this floor or a higher one. So a gateway that keeps
@@ -124,14 +119,13 @@ impl Leases {
             held_by_all: Edition::default(),
             term: None,
             council_known: None,
-            lengths: (map.settings.lease, map.settings.brokered_lease()),
+            settings: map.settings.clone(),
             lease: wait_for(map.settings.lease),
             started: io.now(),
             clock: io.random(),
             probe: Probe::Sending { id: io.random(), due: io.now() },
-            fresh: VecDeque::new(),
             frontier: Time::ZERO,
-            floor: Time::ZERO,
+            trail: Trail::default(),
             aging: VecDeque::new(),
             aged_floor: Time::ZERO,
             holders: Holders::default(),
@@ -214,13 +208,13 @@ impl Leases {
     }
 
     pub fn is_granting(&self) -> bool {
-        let has_passed_probe = matches!(self.probe, Probe::Saved(time) if time <= self.floor);
+        let has_passed_probe = matches!(self.probe, Probe::Saved(time) if time <= self.trail.floor());
         self.term.is_some() && (has_passed_probe || !hence_causal::rules::holds(17))
     }
 
     pub fn advance(&mut self, frontier: Time, now: Moment) {
         self.frontier = self.frontier.max(frontier);
-        self.fresh.push_back((now, frontier));
+        self.trail.note_frontier(frontier, now);
     }
 
     pub fn renew(&mut self, peer: Peer, renewal: Renewal, date: Time, now: Moment) -> Option<Control> {
@@ -239,8 +233,8 @@ impl Leases {
         self.awaited_in_rounds = self.awaited_in_rounds.max(clientele.unwrap_or_default().awaited);
         // A broker must have the time to drop a gateway of its own that is behind.
         let (length, grace) = match clientele {
-            Some(_) => (self.lengths.1, 2 * self.grace + self.lease),
-            None => (self.lengths.0, self.grace),
+            Some(clientele) => (self.settings.lease_for(clientele.length), 2 * self.grace + self.lease),
+            None => (self.settings.lease, self.grace),
         };
         holder.floor = holder.floor.max(floor);
         self.may_have_cleared = true;
@@ -252,8 +246,9 @@ impl Leases {
             self.holders.put(id, holder);
             return None;
         }
-        holder.expires = now + wait_for(length);
+        holder.expires = holder.expires.max(now + wait_for(length));
         self.holders.put(id, holder);
+        let cleared = self.clear(now);
         let ((era, map_version), least) = (required, holder.map);
         Some(Control::Grant(Grant {
             council,
@@ -265,8 +260,9 @@ impl Leases {
             length,
             reading: Reading { clock: self.clock, shows: now },
             at_broker: Duration::ZERO,
-            floor: granted,
-            cleared: self.clear(now),
+            floor: self.granted_floor(),
+            offered: self.offered_floor(),
+            cleared,
             date: Since(date),
         }))
     }
@@ -307,36 +303,35 @@ impl Leases {
     }
 
     fn granted_floor(&self) -> Time {
-        if hence_causal::rules::holds(15) { self.floor } else { Time::ZERO }
+        if hence_causal::rules::holds(15) { self.trail.floor() } else { Time::ZERO }
+    }
+
+    fn offered_floor(&self) -> Since<2, Time> {
+        Since(if hence_causal::rules::holds(15) { self.trail.offered() } else { Time::ZERO })
     }
 
     /// Returns the time below which no holder of a lease from this controller will start a request.
     fn clear(&mut self, now: Moment) -> Time {
         let forgotten_leases = hence_causal::rules::holds(17) && now < self.started + self.lease;
-        let lowest = self.holders.lowest_floor().into_iter().fold(self.floor, Time::min);
+        let lowest = self.holders.lowest_floor().into_iter().fold(self.trail.offered(), Time::min);
         let lowest = if hence_causal::rules::holds(15) { lowest.max(self.aged_floor) } else { lowest };
         let cleared = if forgotten_leases { Time::ZERO } else { lowest };
+        self.trail.hold_to(cleared);
         self.check_grant(self.granted_floor(), cleared, now);
         cleared
     }
 
     /// Makes floors of the frontiers that have trailed for long enough. Returns when a barrier next needs that.
-    fn raise_own_floor(&mut self, tick: Duration, now: Moment) -> Moment {
-        while let Some(&(came, frontier)) = self.fresh.front() {
-            let is_awaited =
-                self.awaits_between(self.floor, self.frontier) || self.awaited_in_rounds > self.floor;
-            let ticks = if is_awaited { TRAILING_TICKS_FOR_A_BARRIER } else { TRAILING_TICKS };
-            let ripe = came
-                + tick.mul_f32(ticks)
-                + rounds::cache_lag(self.holders.gateways(), self.holders.direct());
-            if now < ripe {
-                return if is_awaited { ripe } else { Moment::NEVER };
-            }
-            self.fresh.pop_front();
-            self.floor = self.floor.max(frontier);
-            self.aging.push_back((now + self.lease, self.floor));
+    fn raise_own_floor(&mut self, map: &Map, now: Moment) -> Moment {
+        let awaits_after = |time| {
+            self.awaited_in_rounds > time
+                || self.awaited.iter().any(|&(awaited, _)| time < awaited && awaited <= self.frontier)
+        };
+        let next = self.trail.advance(map, self.holders.gateways(), awaits_after, now);
+        if self.aging.back().map_or(self.aged_floor, |&(_, floor)| floor) < self.trail.floor() {
+            self.aging.push_back((now + self.lease, self.trail.floor()));
         }
-        Moment::NEVER
+        next
     }
 
     fn awaits_between(&self, after: Time, through: Time) -> bool {
@@ -346,7 +341,7 @@ impl Leases {
     /// Asks holders to raise their floors past what is awaited, and answers those whose wait is over.
     /// Returns when to call it again.
     pub fn hurry_barriers(&mut self, map: &Map, io: &mut dyn Io) -> Moment {
-        let (now, floor) = (io.now(), self.granted_floor());
+        let now = io.now();
         let (council, last) = (self.council, self.last_round);
         let is_awaited = !self.awaited.is_empty() || self.awaited_in_rounds > last.cleared;
         let Some(term) = self.term.filter(|_| is_awaited && self.is_granting()) else {
@@ -360,21 +355,24 @@ impl Leases {
                 }
             }
         }
-        if !self.awaits_between(last.floor, floor) && self.awaited_in_rounds <= last.cleared {
+        let offered = self.offered_floor();
+        let has_passed_one = self.awaits_between(last.offered.0, offered.0)
+            || self.awaits_between(last.floor, self.granted_floor());
+        if !has_passed_one && self.awaited_in_rounds <= last.cleared {
             return Moment::NEVER;
         }
         if now < self.rounds.due() {
             return self.rounds.due();
         }
-        let cleared = self.clear(now);
-        if (floor, cleared) == (last.floor, last.cleared) {
+        let (cleared, floor) = (self.clear(now), self.granted_floor());
+        if (floor, offered, cleared) == (last.floor, last.offered, last.cleared) {
             return Moment::NEVER;
         }
         self.last_round =
-            Round { floor, council, term, cleared, has_sequel: self.awaited_in_rounds > cleared };
+            Round { floor, offered, council, term, cleared, has_sequel: self.awaited_in_rounds > cleared };
         let is_for_all = self.awaited_in_rounds > last.cleared || rounds::are_grouped(self.holders.direct());
         let gateways = self.holders.iter().map(|(_, holder)| holder).filter(|it| it.clients.is_none());
-        let asked = gateways.filter(|holder| is_for_all || holder.floor < floor);
+        let asked = gateways.filter(|holder| is_for_all || holder.floor < offered.0);
         self.rounds.begin(self.last_round, asked.map(|it| it.contact).collect(), map.settings.tick, io);
         // If another controller has raised them all already, none will answer.
         self.may_have_cleared = true;
@@ -412,7 +410,7 @@ impl Leases {
         assert!(outlasts_gateways, "rule 16: gateways' leases are longer than this controller waits");
         let now = io.now();
         self.holders.expire(now);
-        let next_floor = self.raise_own_floor(map.settings.tick, now);
+        let next_floor = self.raise_own_floor(map, now);
         while let Some((_, floor)) = self.aging.pop_front_if(|(aged, _)| *aged <= now) {
             self.aged_floor = floor;
         }

@@ -40,6 +40,7 @@ mod slow_gateways;
 mod starts;
 mod tally;
 mod timekeeper;
+mod trail;
 mod turnstile;
 mod witness;
 

@@ -19,16 +19,9 @@ use hence_wire::{Address, Io, Moment, Peer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// So many gateways are asked directly, and there are never fewer groups.
-const MIN_GROUPS: usize = 4;
+pub const MIN_GROUPS: usize = 4;
 /// Rounds are a tick apart for every `MIN_GROUPS` gateways, up to this many ticks.
 const MAX_TICKS_APART: usize = 2;
-/// A request waits until its machine's cache has reached the floor, and the more caches there are, the later is the last. So
-/// floors trail by this much more for each gateway beyond `MIN_GROUPS`: a few barriers wait, so that many reads need not.
-/// See journal/floors-that-caches-have-reached.md.
-const CACHE_LAG_A_GATEWAY: Duration = Duration::from_millis(12);
-const MAX_CACHE_LAG: Duration = Duration::from_millis(200);
-/// A barrier waits this out and then the lease of any gateway that has died meanwhile. Brokers are there to keep that sum short.
-const MAX_CACHE_LAG_WITH_BROKERS: Duration = Duration::from_millis(40);
 
 /// The ways to a gateway.
 #[derive(Clone, Copy)]
@@ -41,12 +34,6 @@ pub struct Contact {
 /// Whether so many gateways are asked in groups.
 pub fn are_grouped(gateways: usize) -> bool {
     gateways > MIN_GROUPS
-}
-
-/// How much longer floors trail the frontier, with so many gateways, of which some are `direct` holders.
-pub fn cache_lag(gateways: usize, direct: usize) -> Duration {
-    let most = if direct < gateways { MAX_CACHE_LAG_WITH_BROKERS } else { MAX_CACHE_LAG };
-    (CACHE_LAG_A_GATEWAY * gateways.saturating_sub(MIN_GROUPS) as u32).min(most)
 }
 
 fn hash(address: Address) -> u64 {

@@ -1,19 +1,20 @@
 //! Which broker a gateway asks for its lease: see [`hence_wire::message::brokerage`].
 //!
-//! It keeps to one of three, each in another zone if it can, and turns to the next when its lease stops being renewed. Every broker
+//! It keeps to one of three, each in another zone if it can, and turns to the next after a third of a lease with no renewal. Every broker
 //! that it has lately asked waits for its floor, so it tells them all. Safety rests on nothing here.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_wire::leasing::outlasting;
+use hence_wire::level::Since;
 use hence_wire::map::Map;
 use hence_wire::message::brokerage::{Brokerage, Standing};
 use hence_wire::{Address, Io, Moment, Peer};
 
+use crate::lease_length::LeaseLength;
+
 const CHOICES: usize = 3;
-/// A broker that has renewed nothing for this many of its periods is left for the next.
-const PATIENCE: u32 = 3;
 /// Brokers count as slow for this long after an answer has spent more than a period on its way there and back.
 const SLOWNESS_LASTS: Duration = Duration::from_secs(30);
 /// The next is spoken to this often, so that the way to it is open when it is needed.
@@ -26,13 +27,15 @@ pub struct Brokers {
     /// The brokers that those have referred it to.
     referrals: BTreeMap<Address, Address>,
     period: Duration,
-    lease: Duration,
+    length: LeaseLength,
     /// Until when each counts this gateway among its clients.
     asked: BTreeMap<Address, Moment>,
     next_ask: Moment,
     next_warming: Moment,
     /// When a broker last renewed the lease, or else when it began to ask them.
     renewed: Option<Moment>,
+    /// When it asked for that.
+    granted: Option<Moment>,
     turned: Moment,
     slow_until: Moment,
 }
@@ -40,7 +43,8 @@ pub struct Brokers {
 impl Brokers {
     /// `holder` is random, which spreads gateways evenly. One keeps its broker while other relays come and go.
     pub fn choose(&mut self, map: &Map, own_zone: &str, holder: u64) {
-        (self.period, self.lease) = (map.settings.broker_period(), map.settings.brokered_lease());
+        self.period = map.settings.broker_period();
+        self.length.follow(&map.settings);
         let draw = |broker: Address| hence_lattice::Place::of(&format!("{holder} {broker}"));
         let mut ranked = Vec::new();
         for (zone, mut brokers) in map.brokers() {
@@ -74,8 +78,12 @@ impl Brokers {
         self.next_ask = Moment(0);
     }
 
-    pub fn note_renewal(&mut self, now: Moment) {
+    /// Most controllers have granted the lease that it `asked` for then.
+    pub fn note_renewal(&mut self, asked: Moment, now: Moment) {
         self.renewed = Some(now);
+        if let Some(earlier) = self.granted.replace(asked) {
+            self.length.note_need(now.since(earlier), now);
+        }
     }
 
     /// Takes the time that a renewal has taken, apart from its wait for the controllers.
@@ -90,8 +98,8 @@ impl Brokers {
     /// If the brokers' hosts are slow, that is before the lease ends. If they are not, it is more likely the controllers that
     /// have stalled, and a whole fleet's requests would be the last thing that those need.
     pub fn given_up(&self, ends: Moment, now: Moment) -> Moment {
-        let failed = self.renewed.map_or(Moment::NEVER, |renewed| renewed + 2 * self.lease);
-        let reserve = (self.lease / 3).as_micros() as u64;
+        let failed = self.renewed.map_or(Moment::NEVER, |renewed| renewed + 2 * self.length.shortest());
+        let reserve = (self.length.shortest() / 3).as_micros() as u64;
         if now < self.slow_until { failed.min(Moment(ends.0.saturating_sub(reserve))) } else { failed }
     }
 
@@ -117,15 +125,17 @@ impl Brokers {
     /// Tells brokers how it stands, and asks one for a lease if that `is_wanted`.
     pub fn speak(&mut self, standing: Standing, is_wanted: bool, now: Moment, io: &mut dyn Io) {
         self.renewed = is_wanted.then(|| self.renewed.unwrap_or(now));
-        if self.renewed.is_some_and(|renewed| now >= renewed.max(self.turned) + PATIENCE * self.period) {
+        let length = self.length.wanted();
+        if self.renewed.is_some_and(|renewed| now >= renewed.max(self.turned) + length / 3) {
             self.turn(now);
         }
         self.next_ask = now + self.period * 3 / 2;
         self.asked.retain(|_, until| now < *until);
         let chosen = self.choice(0).filter(|_| is_wanted);
         if let Some(broker) = chosen {
-            self.asked.insert(broker, now + outlasting(self.lease) + self.period);
-            io.send(Peer::At(broker), Brokerage::Ask { standing, asked: now }.into());
+            let until = self.asked.entry(broker).or_default();
+            *until = (*until).max(now + outlasting(length) + self.period);
+            io.send(Peer::At(broker), Brokerage::Ask { standing, asked: now, length: Since(length) }.into());
         }
         let standby = self.choice(1).filter(|_| is_wanted && now >= self.next_warming);
         if standby.is_some() {

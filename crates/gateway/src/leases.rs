@@ -11,7 +11,10 @@
 //! While rounds go on, it tells them in its answers to those.
 //!
 //! In a large fleet it asks a [broker](crate::brokers), which brings it the same controllers' grants for a shorter lease. It then
-//! renews so often that barriers need no rounds. While brokers are slow, it tops its lease up from the controllers.
+//! renews so often that barriers need no rounds. If renewals are late it [asks for a longer one](crate::lease_length), and if brokers
+//! are too slow even for that, it tops its lease up from the controllers.
+//!
+//! Besides the floor that it must take, a controller *offers* a later one. The gateway takes that as far as its own cache has come.
 //!
 //! A majority must be of one *term*: its controllers agree on which process each of them is. Otherwise a controller and
 //! its clone could be the shared member of two majorities that do not meet. For the same reason a process counts once, even if it answers at
@@ -36,6 +39,7 @@ use hence_wire::{Address, Io, Moment, Peer};
 
 use crate::brokers::Brokers;
 use crate::delegate::Delegate;
+use crate::own_cache::OwnCache;
 
 /// This part of a lease goes unused, in case this clock runs slower than the controller's.
 pub const SLACK: u32 = 16;
@@ -105,6 +109,7 @@ pub struct Leases {
     is_given_back: bool,
     delegate: Delegate,
     pub brokers: Brokers,
+    pub cache: OwnCache,
     /// How often a lease has ended before the next came.
     pub lapses: u64,
     was_held: bool,
@@ -186,7 +191,7 @@ impl Leases {
         }
         grants.into_iter().for_each(|(controller, grant)| self.grant(controller, grant, now, wall));
         if self.since > since {
-            self.brokers.note_renewal(now);
+            self.brokers.note_renewal(self.since, now);
         }
         self.brokers.ask_now();
     }
@@ -203,6 +208,7 @@ impl Leases {
             reading,
             at_broker,
             floor,
+            offered,
             cleared,
             date: Since(date),
         } = grant;
@@ -218,7 +224,7 @@ impl Leases {
             return;
         }
         if hence_causal::rules::holds(15) {
-            self.floor = self.floor.max(floor);
+            self.floor = self.floor.max(floor).max(self.cache.has_reached(offered.0));
         }
         // A grant may have been long on its way, and the controller's count began before it left.
         let renewal = self.renewals.get(self.renewals.partition_point(|&(sent, _)| sent < asked));
@@ -296,7 +302,7 @@ impl Leases {
         if let Some(granted) = self.controllers.get_mut(&controller) {
             granted.in_rounds_until = if round.has_sequel { now + self.renewal } else { now };
             if hence_causal::rules::holds(15) {
-                self.floor = self.floor.max(round.floor);
+                self.floor = self.floor.max(round.floor).max(self.cache.has_reached(round.offered.0));
             }
             // A grant may have overtaken it, and a word from an earlier term would void that.
             if granted.term == round.term {
@@ -403,6 +409,11 @@ impl Leases {
 
     fn report_change(&mut self, now: Moment) {
         let is_held = now < self.until.moment;
+        if is_held {
+            self.cache.note_floor(self.floor);
+        } else if now > self.until.moment + self.length || self.until == End::default() {
+            self.cache.doubt();
+        }
         match (std::mem::replace(&mut self.was_held, is_held), is_held) {
             (false, true) => tracing::info!("it holds a lease"),
             (true, false) if !self.is_given_back => {

@@ -16,6 +16,8 @@
 //! 3. *It uses no lease under an earlier map than it has reported.* The same holds of maps: a grant that is passed on names the highest
 //!    that was reported as the least under which it counts (rule 967).
 //!
+//! A gateway says how long a lease it needs. The broker asks for the longest of those, and cuts each gateway's grants down to its own.
+//!
 //! A broker that restarts is a new holder, and the controllers wait for the old one's lease to run out.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,6 +26,7 @@ use std::time::Duration;
 use hence_causal::{Time, rules};
 use hence_wire::ballot::Edition;
 use hence_wire::leasing::{Leasing, outlasting};
+use hence_wire::level::Since;
 use hence_wire::message::brokerage::{Brokerage, Clientele, Standing, Terms};
 use hence_wire::message::control::{Control, Grant, Renewal};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
@@ -38,11 +41,21 @@ struct Client {
     expires: Moment,
     /// Since when it has been asking with that map, though it needs a later one.
     behind: Option<Moment>,
+    /// Whether it has turned to another broker, which now counts it too.
+    has_turned: bool,
 }
 
-/// Each gateway's connection, and when it asked by its own clock.
-/// The second moment is when the request came.
-type Requests = BTreeMap<u64, (Peer, Moment, Moment)>;
+#[derive(Clone, Copy)]
+struct Request {
+    from: Peer,
+    /// By the gateway's clock.
+    asked: Moment,
+    came: Moment,
+    length: Duration,
+}
+
+/// By holder.
+type Requests = BTreeMap<u64, Request>;
 
 struct Cycle {
     began: Moment,
@@ -64,7 +77,7 @@ impl Machine for Broker {
         match (message, &self.terms) {
             (Message::Brokerage(Brokerage::Terms(terms)), _) => {
                 self.terms = Some(terms);
-                io.send(from, Brokerage::Clients(self.book.clients.len() as u32).into());
+                io.send(from, Brokerage::Clients(self.book.gateways()).into());
             }
             (Message::Brokerage(message), Some(terms)) => self.book.receive(from, message, terms, io.now()),
             (Message::Control(Control::Grant(grant)), Some(terms)) if let Peer::At(controller) = from => {
@@ -91,8 +104,10 @@ struct Book {
     requests: Requests,
     cycles: VecDeque<Cycle>,
     next_cycle: Moment,
-    /// The highest that any controller has granted. It never reports a higher one.
+    /// The highest that any controller has granted, or that it has reported.
     floor: Time,
+    /// The highest that any controller has offered.
+    offered: Time,
     /// Recent floors, and when the last lease that began with a lower one will have run out.
     aging: VecDeque<(Moment, Time)>,
     aged_floor: Time,
@@ -103,31 +118,44 @@ struct Book {
 }
 
 impl Book {
+    fn gateways(&self) -> u32 {
+        self.clients.values().filter(|client| !client.has_turned).count() as u32
+    }
+
     fn receive(&mut self, from: Peer, message: Brokerage, terms: &Terms, now: Moment) {
         match message {
-            Brokerage::Ask { standing, asked } => {
-                let new = Client { floor: self.floor, map: self.reported_map, expires: now, behind: None };
+            Brokerage::Ask { standing, asked, length } => {
+                let new = Client {
+                    floor: self.floor,
+                    map: self.reported_map,
+                    expires: now,
+                    behind: None,
+                    has_turned: false,
+                };
                 self.clients.entry(standing.holder).or_insert(new);
-                self.hear(standing);
+                self.hear(standing, false);
                 let client = self.clients.get_mut(&standing.holder).expect("it has just been added");
                 // One that asks, but never gets the map, must not hold up a revocation for ever.
                 if client.map >= self.required || now <= *client.behind.get_or_insert(now) + terms.grace {
-                    let lease = terms.settings.brokered_lease();
-                    client.expires = now + if rules::holds(966) { outlasting(lease) } else { lease / 8 };
-                    self.requests.insert(standing.holder, (from, asked, now));
+                    let length = terms.settings.lease_for(length);
+                    let wait = if rules::holds(966) { outlasting(length) } else { length / 8 };
+                    client.expires = client.expires.max(now + wait);
+                    let request = Request { from, asked, came: now, length };
+                    self.requests.insert(standing.holder, request);
                     if let Some(earlier) = self.cycles.front_mut().filter(|_| !rules::holds(965)) {
-                        earlier.requests.insert(standing.holder, (from, asked, now));
+                        earlier.requests.insert(standing.holder, request);
                     }
                 }
             }
-            Brokerage::Report(standing) => self.hear(standing),
+            Brokerage::Report(standing) => self.hear(standing, true),
             Brokerage::GiveBack { holder } => _ = self.clients.remove(&holder),
             _ => {}
         }
     }
 
-    fn hear(&mut self, Standing { holder, floor, map, awaited }: Standing) {
+    fn hear(&mut self, Standing { holder, floor, map, awaited }: Standing, has_turned: bool) {
         let Some(client) = self.clients.get_mut(&holder) else { return };
+        client.has_turned = has_turned;
         client.floor = client.floor.max(floor);
         if map > client.map {
             (client.map, client.behind) = (map, None);
@@ -139,6 +167,7 @@ impl Book {
     fn grant(&mut self, from: Address, grant: Grant, controllers: usize, now: Moment) {
         let Some(cycle) = self.cycles.iter_mut().find(|cycle| cycle.began == grant.asked) else { return };
         self.floor = self.floor.max(grant.floor);
+        self.offered = self.offered.max(grant.offered.0).max(self.floor);
         self.required = self.required.max((grant.era, grant.map_version));
         cycle.grants.push((from, grant));
         if cycle.grants.len() >= controllers {
@@ -172,14 +201,17 @@ impl Book {
 
     fn begin_cycle(&mut self, terms: &Terms, io: &mut dyn Io) {
         let (now, lease) = (io.now(), terms.settings.brokered_lease());
-        self.aging.push_back((now + outlasting(lease), self.floor));
+        let length = self.requests.values().map(|request| request.length).fold(lease, Duration::max);
+        let run_out = self.clients.values().map(|it| it.expires).fold(now + outlasting(lease), Moment::max);
+        self.aging.push_back((run_out, self.floor));
         while let Some((_, floor)) = self.aging.pop_front_if(|(aged, _)| *aged <= now) {
             self.aged_floor = floor;
         }
         let floor = match terms.settings.leasing {
             Leasing::Aged => self.aged_floor,
-            _ => self.clients.values().map(|it| it.floor).fold(self.floor, Time::min).max(self.aged_floor),
+            _ => self.clients.values().map(|it| it.floor).fold(self.offered, Time::min).max(self.aged_floor),
         };
+        self.floor = self.floor.max(floor);
         // Newcomers are held to this, and gateways are sent only the maps that are required.
         let earliest = self.clients.values().map(|it| it.map).fold(self.required, Edition::min);
         self.reported_map = self.reported_map.max(earliest);
@@ -190,11 +222,15 @@ impl Book {
             asked: now,
             floor,
             map: self.reported_map,
-            clientele: Some(Clientele { gateways: self.clients.len() as u32, awaited: self.awaited }),
+            clientele: Some(Clientele {
+                gateways: self.gateways(),
+                awaited: self.awaited,
+                length: Since(length),
+            }),
         };
         terms.controllers.iter().for_each(|&it| io.send(Peer::At(it), Control::Renew(renewal).into()));
         let requests = std::mem::take(&mut self.requests);
-        self.cycles.push_back(Cycle { began: now, requests, grants: Vec::new(), due: now + lease });
+        self.cycles.push_back(Cycle { began: now, requests, grants: Vec::new(), due: now + length });
     }
 
     fn pass_on(&self, Cycle { requests, mut grants, .. }: Cycle, io: &mut dyn Io) {
@@ -202,11 +238,12 @@ impl Book {
             (grant.floor, grant.least) = (self.floor, grant.least.max(self.reported_map));
             (grant.era, grant.map_version) = (grant.era, grant.map_version).max(self.reported_map);
         }
-        for (peer, asked, came) in requests.into_values().filter(|_| !grants.is_empty()) {
+        for Request { from, asked, came, length } in requests.into_values().filter(|_| !grants.is_empty()) {
             let grants = grants.iter().map(|&(controller, grant)| {
-                (controller, Grant { asked, at_broker: io.now().since(came), ..grant })
+                let (length, at_broker) = (length.min(grant.length), io.now().since(came));
+                (controller, Grant { asked, length, at_broker, ..grant })
             });
-            io.send(peer, Brokerage::Grants(grants.collect()).into());
+            io.send(from, Brokerage::Grants(grants.collect()).into());
         }
     }
 

@@ -137,6 +137,12 @@ impl Subscriptions {
         self.next_look = Moment(0);
         let lagging = self.feeds.iter_mut().filter(|feed| feed.frontier() < Some(snapshot));
         lagging.for_each(|feed| feed.note_lag(now));
+        self.note_closed(snapshot);
+    }
+
+    /// Takes word that all ledgers have closed this time.
+    pub fn note_closed(&mut self, time: Time) {
+        self.feeds.iter_mut().for_each(|feed| feed.distance.note_closed(time));
     }
 
     /// Counts keys that were dropped all at once. When they outnumber those that are held, it subscribes again,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::guest::Census;
+use crate::level::Since;
 use crate::map::{Map, Role};
 use crate::{Address, Settings};
 
@@ -31,9 +32,14 @@ pub enum Leasing {
 }
 
 impl Settings {
-    /// The length of a lease that comes through a broker. A barrier waits a quarter longer for a gateway that has died.
+    /// The usual length of a lease that comes through a broker. A barrier waits a quarter longer for a gateway that has died.
     pub fn brokered_lease(&self) -> Duration {
         self.lease * 9 / 20
+    }
+
+    /// The length of the lease that a broker gets, and passes on, for a gateway that has asked for this one.
+    pub fn lease_for(&self, Since(wanted): Since<2, Duration>) -> Duration {
+        wanted.clamp(self.brokered_lease(), self.lease)
     }
 
     /// The time between a broker's renewals.

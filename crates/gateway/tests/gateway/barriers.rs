@@ -1,5 +1,9 @@
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use hence_causal::Time;
 use hence_gateway::{Call, Gateway, Problem};
 use hence_wire::message::floors::Round;
 
@@ -252,4 +256,25 @@ fn rule_512_controllers_in_different_terms_make_no_majority() {
     rig.set(&[0], |controller| controller.term = 1);
     rig.run(200);
     assert_eq!(rig.calls[hide].status, Some(200));
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_fails_its_health_check_until_its_cache_has_caught_up() {
+    let (mut rig, frontier) = (Rig::new(1, MILLISECOND), Arc::new(AtomicU64::new(1)));
+    let seen = frontier.clone();
+    rig.world.drive(rig.gateway, |it: &mut Gateway, _| it.follow_cache(move || Time(seen.load(Relaxed))));
+    let is_stuck = |rig: &mut Rig| {
+        rig.run(1000);
+        let health = rig.world.drive(rig.gateway, |it: &mut Gateway, io| it.health(io.now()));
+        health == Some(Err(Problem::CacheStuck))
+    };
+    rig.set(&[0, 1, 2], |controller| controller.floor = Time(30_000_000));
+    assert!(!is_stuck(&mut rig));
+    rig.world.isolate(&[rig.world.host_of(rig.gateway)]);
+    rig.run(3000);
+    rig.world.heal();
+    rig.run(3000);
+    assert!(is_stuck(&mut rig));
+    frontier.store(29_500_000, Relaxed);
+    assert!(!is_stuck(&mut rig));
 }

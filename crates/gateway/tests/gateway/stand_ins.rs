@@ -181,6 +181,7 @@ impl Machine for Controller {
                         least: self.least,
                         asked,
                         floor,
+                        offered: Since(floor),
                         cleared: self.cleared,
                         date: Since(if self.withholds_date { Time::ZERO } else { io.wall() }),
                     })

@@ -4,44 +4,9 @@ use hence_wire::Settings;
 use hence_wire::cadence::{HEARTBEAT, MISSED};
 
 use super::*;
+use crate::outbox::Outbox;
 
 const CONTROLLER: Address = Address::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
-
-#[derive(Default)]
-struct Outbox {
-    now: Moment,
-    sent: Vec<(Peer, Message)>,
-}
-
-impl Io for Outbox {
-    fn now(&self) -> Moment {
-        self.now
-    }
-
-    fn wall(&self) -> Time {
-        Time::ZERO
-    }
-
-    fn random(&mut self) -> u64 {
-        self.now.0
-    }
-
-    fn send(&mut self, to: Peer, message: Message) {
-        self.sent.push((to, message));
-    }
-
-    fn flush(&mut self) {}
-
-    fn backlog(&self, _: Peer) -> usize {
-        0
-    }
-
-    fn close(&mut self, _: Peer) {}
-
-    fn halt(&mut self, reason: String) {
-        panic!("{reason}")
-    }
-}
 
 struct Rig {
     broker: Book,
@@ -57,8 +22,12 @@ impl Rig {
     }
 
     fn ask(&mut self, holder: u64, floor: u64, version: u64) {
+        self.ask_for(Duration::ZERO, holder, floor, version);
+    }
+
+    fn ask_for(&mut self, length: Duration, holder: u64, floor: u64, version: u64) {
         let standing = Standing { holder, floor: Time(floor), map: (0, version), awaited: None };
-        let ask = Brokerage::Ask { standing, asked: self.io.now };
+        let ask = Brokerage::Ask { standing, asked: self.io.now, length: Since(length) };
         self.broker.receive(Peer::Caller(holder), ask, &self.terms, self.io.now);
     }
 
@@ -75,8 +44,9 @@ impl Rig {
 
     /// Answers a renewal, and returns what each gateway is sent.
     fn grant(&mut self, renewal: Option<Renewal>, floor: u64, map_version: u64) -> Vec<(Peer, Grant)> {
-        let asked = renewal.unwrap().asked;
-        let grant = Grant { asked, floor: Time(floor), map_version, ..Grant::default() };
+        let Renewal { asked, clientele, .. } = renewal.unwrap();
+        let length = self.terms.settings.lease_for(clientele.unwrap().length);
+        let grant = Grant { asked, length, floor: Time(floor), map_version, ..Grant::default() };
         self.broker.grant(CONTROLLER, grant, 1, self.io.now);
         self.broker.poll(&self.terms, &mut self.io);
         let passed = self.io.sent.drain(..).map(|(to, message)| match message {
@@ -112,6 +82,33 @@ fn rule_966_a_silent_gateway_holds_the_report_back_until_its_lease_has_run_out()
     }
     rig.broker.receive(Peer::Caller(2), Brokerage::GiveBack { holder: 2 }, &rig.terms, rig.io.now);
     assert!(rig.cycle().is_none());
+}
+
+#[test]
+fn each_gateway_gets_the_length_that_it_asked_for_and_is_waited_for_until_its_longest_has_run_out() {
+    let mut rig = Rig::new();
+    let (short, long) = (rig.terms.settings.brokered_lease(), rig.terms.settings.lease);
+    rig.ask_for(10 * long, 1, 0, 1);
+    rig.ask(2, 0, 1);
+    let mut renewal = rig.cycle();
+    assert_eq!(Vec::from_iter(rig.grant(renewal, 10, 1).into_iter().map(|(_, it)| it.length)), [long, short]);
+    rig.ask(1, 0, 1);
+    while renewal.unwrap().floor == Time(0) {
+        rig.ask(2, 10, 1);
+        renewal = rig.cycle();
+        rig.grant(renewal, 10, 1);
+    }
+    assert_eq!(rig.io.now.since(Moment(0)), outlasting(long));
+}
+
+#[test]
+fn a_gateway_that_has_turned_to_another_broker_is_not_counted_twice() {
+    let mut rig = Rig::new();
+    rig.ask(1, 0, 1);
+    rig.ask(2, 0, 1);
+    let standing = Standing { holder: 2, floor: Time(0), map: (0, 1), awaited: None };
+    rig.broker.receive(Peer::Caller(2), Brokerage::Report(standing), &rig.terms, rig.io.now);
+    assert_eq!(rig.cycle().and_then(|it| it.clientele).map(|it| it.gateways), Some(1));
 }
 
 #[test]

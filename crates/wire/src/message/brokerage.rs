@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::control::Grant;
 use crate::ballot::Edition;
+use crate::level::Since;
 use crate::{Address, Moment, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +23,8 @@ pub enum Brokerage {
     Ask {
         standing: Standing,
         asked: Moment,
+        /// See [`Settings::lease_for`].
+        length: Since<2, Duration>,
     },
     /// What a gateway tells a broker that it no longer asks, while a lease from that one may be running.
     Report(Standing),
@@ -65,4 +68,6 @@ pub struct Clientele {
     pub gateways: u32,
     /// The time of the last barrier that any of them has held.
     pub awaited: Time,
+    /// The longest lease that any of them is asking for.
+    pub length: Since<2, Duration>,
 }

@@ -128,6 +128,8 @@ pub struct Grant {
     /// For how long a broker has already been counting this lease, which may have begun so much before that reading.
     pub at_broker: Duration,
     pub floor: Time,
+    /// A later floor, which the gateway takes as far as its cache has come.
+    pub offered: Since<2, Time>,
     pub cleared: Time,
     /// The [date](crate::clock) as it granted this, or zero. The gateway's own count of that may have missed a pause.
     pub date: Since<2, Time>,

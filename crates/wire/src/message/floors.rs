@@ -12,6 +12,7 @@ use hence_causal::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
+use crate::level::Since;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Floors {
@@ -36,8 +37,9 @@ pub enum Floors {
 /// What a controller tells every gateway.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Round {
+    /// These five say what a [grant's](super::control::Control::Grant) do.
     pub floor: Time,
-    /// These three say what a [grant's](super::control::Control::Grant) do.
+    pub offered: Since<2, Time>,
     pub council: u64,
     pub term: u64,
     pub cleared: Time,

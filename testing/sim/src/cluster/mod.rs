@@ -263,11 +263,15 @@ impl Cluster {
                     world.start(host, address, relay.with_broker(broker));
                 }
                 Role::Cache => world.start(host, address, self.executors.cache_server(index, identity)),
-                Role::Gateway => world.start(
-                    host,
-                    address,
-                    Front::new(identity, node.signal.clone(), self.mailbox.clone(), self.history.clone()),
-                ),
+                Role::Gateway => {
+                    let (mailbox, history) = (self.mailbox.clone(), self.history.clone());
+                    let mut front = Front::new(identity, node.signal.clone(), mailbox, history);
+                    // Among many, some take no floor that is only offered, as if their caches were stuck. The rest take each at once.
+                    if self.plan.gateways > 2 * ZONES && seed.is_multiple_of(8) {
+                        front.gateway.follow_cache(|| hence_causal::Time(1));
+                    }
+                    world.start(host, address, front)
+                }
                 Role::Controller => world.start(
                     host,
                     address,

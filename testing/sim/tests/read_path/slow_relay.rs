@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use hence_simnet::{Fate, Host};
+use hence_simnet::{Fate, GENESIS, Host};
 use hence_wire::map::Role;
 use hence_wire::message::watch::Watch;
 use hence_wire::{Address, Message};
@@ -108,4 +108,22 @@ fn a_relay_that_lags_for_its_load_is_not_left_for_an_idle_one() {
     cluster.world.set_turn_time(cluster.relay, turns);
     cluster.world.run_for(Duration::from_secs(3));
     assert_eq!(moves.take().len(), 1);
+}
+
+/// Its frontier never stands still, and it is busy, as one is that follows all that its zone has missed.
+#[test]
+fn a_relay_that_is_far_behind_is_left_at_once_unless_all_are() {
+    for (shards, are_all_behind) in [(1, false), (2, false), (2, true)] {
+        let (mut cluster, moves) = cluster(shards);
+        cluster.world.set_load(cluster.relay, MILLISECOND..2 * MILLISECOND);
+        let relay = [cluster.world.host_of(cluster.relay)];
+        let behind = if are_all_behind { hosts(&cluster, Role::Relay) } else { relay.into() };
+        for millis in (0..5000).step_by(10) {
+            delay(&mut cluster, Role::Ledger, &behind, millis);
+            cluster.world.run_for(10 * MILLISECOND);
+        }
+        assert_eq!(moves.borrow().len(), usize::from(!are_all_behind));
+        let lag = (GENESIS + cluster.world.now()).since(cluster.reader.frontier());
+        assert!(are_all_behind || lag < 100 * MILLISECOND, "{lag:?}");
+    }
 }

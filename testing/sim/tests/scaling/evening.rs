@@ -12,6 +12,7 @@ use hence_simnet::{Envelope, Fate, Host};
 use hence_wire::guest::guest_id;
 use hence_wire::leasing::Leasing;
 use hence_wire::map::{Node, Role};
+use hence_wire::message::miss::Miss;
 use hence_wire::{Address, Message, Table, TableSet};
 
 use super::{Answers, Clients, Fleet, SMALL, Setup, TIERS, Timed, with_stack};
@@ -45,6 +46,9 @@ struct Guest {
 struct Part {
     barriers_median: Duration,
     barriers_p99: Duration,
+    longest_barrier: Duration,
+    /// How often a request had to wait for its machine's cache.
+    cache_waits: u64,
     lapses: u64,
     failed: u64,
     /// The busiest controller's in a second, in and out.
@@ -57,6 +61,7 @@ struct Part {
 struct Heard {
     packets: Table<Address, u64>,
     about_leases: u64,
+    cache_waits: u64,
     peers: Table<Address, TableSet<Address>>,
 }
 
@@ -102,6 +107,16 @@ impl Evening {
         });
     }
 
+    /// Cuts a machine's power every 2 s, and starts another.
+    fn lose_machines(&mut self, count: usize) {
+        for _ in 0..count {
+            let host = self.pick().host;
+            self.fleet.world.cut_power(host);
+            self.join();
+            self.run_for(2 * SECOND);
+        }
+    }
+
     /// Stops so many controllers for so long, three times.
     fn stall(&mut self, controllers: usize, span: Duration) {
         let hosts =
@@ -127,6 +142,7 @@ impl Evening {
             (Rc::<RefCell<Heard>>::default(), self.controllers.clone(), None);
         let counts = heard.clone();
         self.fleet.world.set_filter(move |Envelope { from, to, message }| {
+            counts.borrow_mut().cache_waits += u64::from(matches!(message, Message::Miss(Miss::Await(_))));
             if last.replace((from, to)) != Some((from, to)) && from.ip() != to.ip() {
                 let mut counts = counts.borrow_mut();
                 let is_of_a_lease = matches!(message, Message::Floors(_) | Message::Brokerage(_));
@@ -154,6 +170,8 @@ impl Evening {
         let part = Part {
             barriers_median,
             barriers_p99,
+            longest_barrier: barrier_waits[barrier_waits.len() - 1],
+            cache_waits: heard.cache_waits,
             lapses,
             failed,
             controller_packets: (heard.packets.into_values().max().unwrap_or(0) as f64 / seconds) as u64,
@@ -210,14 +228,7 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
         evening.run_for(SECOND);
     });
     let full = evening.measure("At rest", rest);
-    let deaths = evening.measure("A machine dies every 2 s", |evening| {
-        for _ in 0..5 {
-            let host = evening.pick().host;
-            evening.fleet.world.cut_power(host);
-            evening.join();
-            evening.run_for(2 * SECOND);
-        }
-    });
+    let deaths = evening.measure("A machine dies every 2 s", |evening| evening.lose_machines(5));
     let one_stalls = evening.measure("A controller stalls for 1 s", |evening| evening.stall(1, SECOND));
     let most_stall = evening.measure("Most stall for 250 ms", |evening| evening.stall(3, SECOND / 4));
     let long_stall = evening.measure("Most stall for 500 ms", |evening| evening.stall(3, SECOND / 2));
@@ -281,6 +292,72 @@ fn no_lease_lapses_while_the_networks_of_all_brokers_hosts_fall_behind() {
             assert_eq!(part.lapses, 0, "{part:?}");
         }
     });
+}
+
+/// One lease must outlast two of these stalls, as a grant comes only with the broker's next cycle.
+#[test]
+fn hosts_that_keep_stalling_keep_their_brokered_leases_and_get_short_ones_again_afterwards() {
+    with_stack(|| {
+        let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered, 0.0);
+        let stalling = Vec::from_iter(evening.serving.iter().map(|guest| guest.host).take(4));
+        let [_, stalls] = [2, 20].map(|count| {
+            evening.measure("Some hosts stall for 300 ms at a time", |evening| {
+                for _ in 0..count {
+                    stalling.iter().for_each(|&host| evening.fleet.world.pause(host));
+                    evening.run_for(SECOND * 3 / 10);
+                    stalling.iter().for_each(|&host| evening.fleet.world.resume(host));
+                    evening.run_for(SECOND / 50);
+                }
+                evening.run_for(if count == 2 { Duration::ZERO } else { SECOND });
+            })
+        });
+        assert_eq!((stalls.lapses, stalls.failed), (0, 0), "{stalls:?}");
+        evening.run_for(32 * SECOND);
+        let deaths = evening.measure("Those die", |evening| {
+            stalling.iter().for_each(|&host| evening.fleet.world.cut_power(host));
+            evening.run_for(2 * SECOND);
+        });
+        assert!(deaths.longest_barrier <= Duration::from_millis(800), "{deaths:?}");
+    });
+}
+
+#[test]
+fn controllers_that_keep_stalling_end_brokered_leases_only_the_first_time() {
+    with_stack(|| {
+        let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered, 0.0);
+        let stalls = evening.measure("Most stall for 500 ms", |evening| evening.stall(3, SECOND / 2));
+        assert!(stalls.lapses <= 12 && stalls.failed == 0, "{stalls:?}");
+    });
+}
+
+#[test]
+fn a_barrier_waits_for_a_dead_gateway_or_for_late_caches_and_not_for_both() {
+    with_stack(|| {
+        let mut evening = begin_an_evening(22, [3, 3, 3], Leasing::Direct, 0.0);
+        let calm = evening.measure("At rest", |evening| evening.run_for(4 * SECOND));
+        let deaths = evening.measure("A machine dies every 2 s", |evening| evening.lose_machines(10));
+        assert!(calm.barriers_p99 <= Duration::from_millis(180), "{calm:?}");
+        assert!(deaths.longest_barrier <= Duration::from_millis(1250) + calm.barriers_median, "{deaths:?}");
+    });
+}
+
+#[test]
+fn frequent_barriers_make_no_call_wait_for_a_cache_that_is_a_little_late() {
+    for leasing in [Leasing::Direct, Leasing::Brokered] {
+        with_stack(move || {
+            let mut evening = begin_an_evening(22, [3, 3, 3], leasing, 0.0);
+            let (map, world) = (evening.fleet.registry.map(), &mut evening.fleet.world);
+            for (_, ledger) in map.with_role(Role::Ledger) {
+                for (_, relay) in map.with_role(Role::Relay) {
+                    let delay = Duration::from_millis(150)..Duration::from_millis(151);
+                    world.set_delay(world.host_of(ledger), world.host_of(relay), delay);
+                }
+            }
+            let late = evening.measure("Caches are 150 ms late", |evening| evening.run_for(5 * SECOND));
+            assert_eq!((late.cache_waits, late.failed), (0, 0), "{late:?}");
+            assert!(late.barriers_p99 <= Duration::from_millis(500), "{late:?}");
+        });
+    }
 }
 
 #[test]

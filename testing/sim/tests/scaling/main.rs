@@ -375,6 +375,8 @@ impl Fleet {
                 Role::Gateway => {
                     let mut gateway = Gateway::new(me);
                     gateway.set_load(self.setup.gateway_load, 1);
+                    let regions = regions.clone();
+                    gateway.follow_cache(move || regions.frontier());
                     let clients = Clients {
                         gateway,
                         mix: match is_guest(node) {
