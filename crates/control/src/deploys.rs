@@ -153,8 +153,11 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
     for (name, family) in &new.manifest.families {
         retired.announced.remove(name);
         let before = retired.families.remove(name);
-        let is_now_ordered =
-            family.order == Order::Ranked && before.as_ref().is_some_and(|it| it.order != family.order);
+        // What was announced is already the new declaration, so only the live one tells.
+        let is_ordered = |it: &Declaration| it.order == Order::Ranked;
+        let is_now_ordered = is_ordered(family)
+            && before.is_some()
+            && !app.manifest.families.get(name).is_some_and(is_ordered);
         let is_now_retirable =
             new.manifest.retirable.0.contains(name) && !app.manifest.retirable.0.contains(name);
         retired.has_new_options.0 |= is_now_ordered || (is_now_retirable && before.is_some());
@@ -336,6 +339,23 @@ mod tests {
             deploy(&mut app, new, &[], 1).unwrap();
             assert_eq!(app.retired.guard_change.is_some(), changes, "{route}");
         }
+    }
+
+    #[test]
+    fn rule_674_a_feed_that_becomes_ordered_as_its_keep_is_raised_shuts_out_earlier_code() {
+        let feed = |id, keep, order| {
+            let mut it = code(id, &[]);
+            it.manifest
+                .families
+                .insert("top".into(), Declaration { keep, order, ..Declaration::of(Kind::Feed) });
+            it
+        };
+        let mut app =
+            App::new(feed(0, 3, Order::default()), Scale { min: 0, max: 1, idle: Default::default() });
+        let new = feed(1, 5, Order::Ranked);
+        assert!(announce(&mut app, &new.manifest));
+        deploy(&mut app, new, &[], 1).unwrap();
+        assert!(app.retired.has_new_options.0 && app.retired.guard_change.is_some());
     }
 
     #[test]
