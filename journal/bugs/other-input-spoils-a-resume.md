@@ -18,6 +18,6 @@ An independent test attacked the fix on real processes.
 **A pipe that outruns the window** must send what it cannot check, or it could never refill a store that has lost its disk. If the command then fails before the furthest position, it has those stores drop what they staged there, and waits up to 10 s for that: `another_stream_is_taken_back…`.
 The parts of an import share their runs, so the other parts must be sent to such a store again.
 
-**Still open** if that command is killed first, or the store is away: `known_issue_another_stream_spoils_an_import…`. The next command could tell which store is astray only once it had read past the lines that this needs, so it would have to be run twice, which is no less than `--abort` costs.
+If that command is killed first, or the store is away, the next command with the right input [has the store drop what is astray](two-imports-refused-each-other.md). A pipe has read past the lines that this needs by then, so it exits with 75 and is sent once more: `another_stream_does_not_spoil_an_import…`.
 
 Spooling the pipe to a file until it reaches the furthest position was weighed too. It would need room for all that the stores have, and so fail resumes with the right lines that work today.

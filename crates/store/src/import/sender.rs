@@ -7,6 +7,9 @@
 //! Only a position shows whether an input is the one that a store has, and a store that lags would take another's
 //! batches before they reached the position of the rest. So nothing is sent until the furthest is met (rule 362).
 //! A stream that fills the window first is sent **unproven**, and is retracted if it fails before it gets there.
+//!
+//! Stores can still come to hold different inputs, as when two commands begin at once. **The import's input is the one that has got
+//! furthest.** Its command has the stores drop whatever is **astray** from it, and any other command gives up.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -65,6 +68,24 @@ struct Target {
     obstacle: Option<String>,
     /// Where it may have unproven batches.
     unproven: Spans,
+    /// Where it has synced batches of another input.
+    astray: Spans,
+}
+
+/// The hashes of the positions that this pass has reached, in order.
+#[derive(Default)]
+struct Path(Vec<u64>);
+
+impl Path {
+    fn end(&self) -> Position {
+        Position { batches: self.0.len() as u32, hash: self.0.last().copied().unwrap_or_default() }
+    }
+
+    /// Whether the input has this position. `None` if it has yet to get so far.
+    fn has(&self, position: Position) -> Option<bool> {
+        let Some(last) = position.batches.checked_sub(1) else { return Some(true) };
+        self.0.get(last as usize).map(|&hash| hash == position.hash)
+    }
 }
 
 /// One part's side of the conversation with all stores.
@@ -75,8 +96,7 @@ pub struct Sender {
     targets: BTreeMap<NodeId, Target>,
     window: VecDeque<Held>,
     window_bytes: usize,
-    /// How far this pass has read.
-    position: Position,
+    path: Path,
     /// A position that the input must be seen to reach before anything is sent.
     unmet: Option<Position>,
     /// That position, if batches are being sent all the same.
@@ -111,20 +131,41 @@ impl Sender {
         self.reconsider();
     }
 
-    /// The first batch that any store lacks, once all of them have said.
+    /// The first batch that any store lacks, once all of them have said, and none is astray.
     pub fn first_lacking(&self) -> Option<u32> {
-        let lowest =
-            |target: &Target| Some(target.synced.as_ref()?.positions_in(&target.spans).first()?.batches);
+        let lowest = |target: &Target| {
+            let synced = target.synced.as_ref().filter(|_| target.astray.is_empty())?;
+            Some(synced.positions_in(&target.spans).first()?.batches)
+        };
         self.targets.values().map(lowest).min()?
     }
 
     /// If some stores have more than others, sends nothing until the input has reached the furthest position.
     /// Returns whether they do.
     pub fn hold_if_uneven(&mut self) -> bool {
-        let known = self.targets.values().flat_map(|target| target.synced.iter().chain([&target.sent]));
-        let furthest = known.flat_map(Progress::positions).max();
-        self.unmet = furthest.filter(|furthest| Some(furthest.batches) > self.first_lacking());
+        self.unmet = self.furthest().filter(|furthest| Some(furthest.batches) > self.first_lacking());
         self.unmet.is_some()
+    }
+
+    /// The furthest position that any store has, or has been sent.
+    fn furthest(&self) -> Option<Position> {
+        let known = self.targets.values().flat_map(|target| target.synced.iter().chain([&target.sent]));
+        known.flat_map(Progress::positions).max()
+    }
+
+    /// Fails if another input has got further than this one.
+    pub fn check(&self) -> Result<(), OtherInput> {
+        let mut known = self.unmet.into_iter().chain(self.unproven_until).chain(self.furthest());
+        if known.any(|position| self.path.has(position) == Some(false)) { Err(OtherInput) } else { Ok(()) }
+    }
+
+    /// Whether the furthest position on any store's disk is this input's.
+    fn is_ahead(&self) -> bool {
+        let synced = self.targets.values().filter_map(|target| target.synced.as_ref());
+        synced
+            .flat_map(Progress::positions)
+            .max()
+            .is_some_and(|furthest| self.path.has(furthest) == Some(true))
     }
 
     /// Sends what it has held back, as there is no room to read on.
@@ -150,14 +191,14 @@ impl Sender {
     pub fn begin_pass(&mut self) {
         self.window.clear();
         self.window_bytes = 0;
-        self.position = Position::default();
+        self.path.0.clear();
         self.targets.values_mut().for_each(|target| target.next = 0);
         self.reconsider();
     }
 
     /// How far this pass has read.
     pub fn position(&self) -> Position {
-        self.position
+        self.path.end()
     }
 
     /// The memory that the window takes. It is zero once this pass has nothing more to send.
@@ -167,21 +208,21 @@ impl Sender {
 
     /// Takes the next batch of the input.
     pub fn push(&mut self, batch: Batch) -> Result<(), OtherInput> {
-        let from = self.position;
+        let from = self.position();
         let to = batch.end(from);
-        let differs = |other: Position| other.batches == to.batches && other != to;
-        if self.any_synced(differs) || self.unmet.or(self.unproven_until).is_some_and(differs) {
-            return Err(OtherInput);
-        }
+        self.path.0.push(to.hash);
+        self.check()?;
         self.unmet.take_if(|unmet| *unmet == to);
         if self.unproven_until.take_if(|until| *until == to).is_some() {
             self.targets.values_mut().for_each(|target| target.unproven = Spans::default());
         }
-        self.position = to;
+        let must_reconsider =
+            !batch.is_parsed() || self.any_synced(|other| other.batches == to.batches && other != to);
         if batch.is_parsed() {
             self.window_bytes += batch.weight();
             self.window.push_back(Held { from, to, batch });
-        } else {
+        }
+        if must_reconsider {
             self.reconsider();
         }
         Ok(())
@@ -189,12 +230,12 @@ impl Sender {
 
     /// Takes the end of the input, and returns where that is.
     pub fn end(&self) -> Result<Position, OtherInput> {
-        if self.unmet.is_some() { Err(OtherInput) } else { Ok(self.position) }
+        if self.unmet.is_some() { Err(OtherInput) } else { Ok(self.position()) }
     }
 
     /// Whether every store has synced all the batches before `end`, which are all that there are.
     pub fn is_complete(&self, end: Position) -> Result<bool, OtherInput> {
-        if self.any_synced(|other| other.batches >= end.batches && other != end) {
+        if self.any_synced(|other| other > end) {
             return Err(OtherInput);
         }
         Ok(self.first_lacking() == Some(end.batches))
@@ -231,7 +272,7 @@ impl Sender {
         target.in_flight.retain(|piece| !synced.has_batch(piece.batch, &piece.spans));
         target.window = window;
         target.obstacle = obstacle;
-        target.reconsider(first);
+        target.reconsider(first, &self.path);
     }
 
     /// Forgets what a store said, since it may come back with less.
@@ -248,7 +289,7 @@ impl Sender {
 
     /// Whether no store is known to have, or has been sent, any batch.
     pub fn is_untouched(&self) -> bool {
-        self.position == Position::default() && !self.any_synced(|_| true)
+        self.path.0.is_empty() && !self.any_synced(|_| true)
     }
 
     /// Sends nothing more, since the stores have all that they need.
@@ -270,14 +311,14 @@ impl Sender {
     /// Sends what the stores have room for.
     pub fn poll(&mut self, io: &mut dyn Io) -> Moment {
         let (import, part, first) = (self.import, self.part, self.first_held());
+        let corrects =
+            !self.is_retracting && self.targets.values().any(|it| !it.astray.is_empty()) && self.is_ahead();
         for target in self.targets.values_mut() {
             let peer = Peer::At(target.address);
             if io.now() >= target.next_ask {
-                if self.is_retracting && !target.unproven.is_empty() {
-                    io.send(
-                        peer,
-                        Stage::Retract { import, part, spans: target.unproven.iter().collect() }.into(),
-                    );
+                let unwanted = if corrects { &target.astray } else { &target.unproven };
+                if (corrects || self.is_retracting) && !unwanted.is_empty() {
+                    io.send(peer, Stage::Retract { import, part, spans: unwanted.iter().collect() }.into());
                 }
                 // The question is repeated with the same id, so that a slow answer still counts.
                 let id = *target.asked.get_or_insert_with(|| io.random());
@@ -312,12 +353,12 @@ impl Sender {
     }
 
     fn first_held(&self) -> u32 {
-        self.window.front().map_or(self.position, |held| held.from).batches
+        self.window.front().map_or(self.position(), |held| held.from).batches
     }
 
     fn reconsider(&mut self) {
         let first = self.first_held();
-        self.targets.values_mut().for_each(|target| target.reconsider(first));
+        self.targets.values_mut().for_each(|target| target.reconsider(first, &self.path));
     }
 }
 
@@ -336,6 +377,7 @@ impl Target {
             next_ask: Moment(0),
             obstacle: None,
             unproven: Spans::default(),
+            astray: Spans::default(),
         }
     }
 
@@ -344,11 +386,14 @@ impl Target {
         self.synced.is_some() && self.asked.is_none() && in_flight < self.window
     }
 
-    /// Works out what it waits for, given the first batch in the window. Spans that are further behind
+    /// Works out what it waits for, given the first batch in the window. Spans that are further behind, or astray,
     /// hold nothing back.
-    fn reconsider(&mut self, first: u32) {
+    fn reconsider(&mut self, first: u32, path: &Path) {
         let Some(synced) = &self.synced else { return };
-        let mut batches = synced.positions_in(&self.spans).into_iter().map(|position| position.batches);
+        let others = synced.positions().filter(|&position| path.has(position) == Some(false));
+        self.astray = others.fold(Spans::default(), |all, position| all.union(&synced.at(position)));
+        let own = synced.positions_in(&self.spans.difference(&self.astray));
+        let mut batches = own.into_iter().map(|position| position.batches);
         self.awaited = batches.find(|&batches| batches >= first).unwrap_or(u32::MAX);
     }
 }

@@ -308,7 +308,11 @@ fn resume_after_input(other: Letters, window_bytes: usize) {
 
     let refusal = send(&mut cluster, other, window_bytes);
     assert_eq!(refusal, (!is_killed).then_some(Err(ImportError::OtherInput)));
-    let outcome = send(&mut cluster, Letters::new("abcdef", is_stream), window_bytes);
+    let mut outcome = send(&mut cluster, Letters::new("abcdef", is_stream), window_bytes);
+    // A stream has gone past the first batches by the time that it finds a store to have others.
+    if is_killed && outcome == Some(Err(ImportError::NeedsInputAgain)) {
+        outcome = send(&mut cluster, Letters::new("abcdef", is_stream), window_bytes);
+    }
     assert_eq!(outcome, None, "the right input is refused");
     assert_eq!(cluster.map().import.unwrap().ends[0].map(|end| end.batches), Some(6));
 }
@@ -334,9 +338,52 @@ fn another_stream_is_taken_back_from_a_store_that_lags_far_behind() {
 }
 
 #[test]
-#[should_panic(expected = "the right input is refused")]
-fn known_issue_another_stream_spoils_an_import_if_its_command_is_killed() {
+fn another_stream_does_not_spoil_an_import_if_its_command_is_killed() {
     resume_after_input(Letters { stops_at: Some(2), ..Letters::new("uvwxyz", true) }, 1);
+}
+
+#[test]
+fn of_two_inputs_that_begin_at_once_and_reach_different_stores_first_one_is_taken() {
+    for (inputs, window_bytes) in
+        [(["ab", "xy"], 1 << 20), (["abcdef", "uvw"], 1), (["abcd", "abxy"], 1), (["a", "x"], 1)]
+    {
+        let mut cluster = with_an_import_begun();
+        let hosts = inputs.map(|letters| {
+            let request = ImportRequest {
+                app: "test".into(),
+                name: "name".into(),
+                part: 0,
+                parts: 2,
+                window_bytes,
+                may_repeat: true,
+            };
+            let (host, map) = (cluster.world.add_host("command"), cluster.map().into());
+            cluster.world.start(
+                host,
+                host.address(1),
+                Importer::new(map, request, Letters::new(letters, false)),
+            );
+            host
+        });
+        // At first, one command's pieces reach only one store, and the other's only the rest.
+        let mut first = None;
+        cluster.world.set_filter(move |envelope| {
+            let Message::Stage(Stage::Piece(_)) = envelope.message else { return Fate::Deliver };
+            let (from, to) = *first.get_or_insert((envelope.from, envelope.to));
+            if (envelope.from == from) == (envelope.to == to) { Fate::Deliver } else { Fate::Hold }
+        });
+        cluster.world.run_for(seconds(2));
+        cluster.world.clear_filter();
+        cluster.world.run_for(seconds(10));
+        let outcomes =
+            hosts.map(|it| cluster.world.inspect::<Importer<Letters>>(it.address(1)).unwrap().outcome());
+        let taken = outcomes.iter().position(Option::is_none).expect("both are refused");
+        assert_eq!(outcomes[1 - taken], Some(Err(ImportError::OtherInput)));
+        assert_eq!(
+            cluster.map().import.unwrap().ends[0].map(|end| end.batches as usize),
+            Some(inputs[taken].len())
+        );
+    }
 }
 
 #[test]
