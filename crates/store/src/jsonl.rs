@@ -12,6 +12,7 @@ use hence_lattice::{Family, Json, Kind, Text};
 
 use crate::engine::pack::{Packed, text};
 use crate::engine::{Cell, Fault, Result, RowKey};
+use crate::import::has_raw_number;
 use crate::layout::scalar::Number;
 use crate::layout::{self, collection, feed};
 
@@ -163,7 +164,13 @@ fn line(kind: Kind, names: &str, written: usize, items: &[String]) -> String {
     };
     let after =
         if kind == Kind::Versions && written > 0 { format!(r#","after":{written}"#) } else { String::new() };
-    ["{", names, &after, r#","value":"#, open, &items.join(","), close, "}\n"].concat()
+    let holds_json = !matches!(kind, Kind::Counter | Kind::Max | Kind::Set);
+    let raw = if holds_json && items.iter().any(|item| has_raw_number(item)) {
+        r#","rawNumbers":true"#
+    } else {
+        ""
+    };
+    ["{", names, &after, raw, r#","value":"#, open, &items.join(","), close, "}\n"].concat()
 }
 
 /// A set's member, or a map's field with its value.

@@ -149,11 +149,10 @@ fn it_follows_a_link_and_says_what_to_name_in_a_volume() {
 }
 
 #[test]
-#[should_panic(expected = "a number is too large")]
-fn known_issue_an_export_with_a_raw_number_is_refused_by_an_import() {
+fn an_export_with_raw_numbers_is_imported_with_all_their_digits() {
     let source = "import { mutation, register } from 'hence';
         const values = register('values');
-        export const put = mutation((ctx) => values.put(ctx, 'a', JSON.rawJSON('1e999')));";
+        export const put = mutation((ctx) => values.put(ctx, 'a', ['1e999', '9007199254740993'].map(JSON.rawJSON)));";
     let (cluster, _) = Cluster::serving();
     cluster.deploy(&cluster.write_app("raw", source)).call("put", json!({})).ok();
     cluster.run("export raw out");

@@ -13,7 +13,9 @@ const MAX_EXACT_DIGITS: usize = 15;
 const FIRST_UNSAFE_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Appends well-formed `json` to `out`, or says why no function could have written it.
-pub fn write(json: &str, out: &mut Vec<u8>) -> Result<(), String> {
+///
+/// A number that JavaScript cannot hold is refused, unless it `is_raw`: then `JSON.rawJSON` wrote it, and it stays as it is.
+pub fn write(json: &str, is_raw: bool, out: &mut Vec<u8>) -> Result<(), String> {
     // Where in `out` the keys of all open objects are, and where those of each open object or array begin.
     let (mut keys, mut open) = (SmallVec::<[Range<usize>; 32]>::new(), SmallVec::<[usize; 16]>::new());
     let (bytes, mut at, mut last_string) = (json.as_bytes(), 0, 0);
@@ -25,7 +27,7 @@ pub fn write(json: &str, out: &mut Vec<u8>) -> Result<(), String> {
                 continue;
             }
             b'-' | b'0'..=b'9' => {
-                at += write_number(&json[at..], out)?;
+                at += write_number(&json[at..], is_raw, out)?;
                 continue;
             }
             b':' => keys.push(last_string..out.len()),
@@ -77,11 +79,47 @@ fn array_index(key: &[u8]) -> Option<u32> {
     }
 }
 
-/// Writes the number that `json` begins with, and returns its length there.
-fn write_number(json: &str, out: &mut Vec<u8>) -> Result<usize, String> {
+/// Whether well-formed `json` has a number that JavaScript cannot hold.
+pub fn has_raw_number(mut json: &str) -> bool {
+    while let Some(at) = json.bytes().position(|byte| byte == b'"' || byte.is_ascii_digit()) {
+        json = &json[at..];
+        if json.starts_with('"') {
+            json = &json[string_length(json.as_bytes())..];
+            continue;
+        }
+        let text = number_at(json);
+        if (text.len() > MAX_EXACT_DIGITS || text.contains(['e', 'E'])) && parse_number(text).is_err() {
+            return true;
+        }
+        json = &json[text.len()..];
+    }
+    false
+}
+
+/// That of the string that `json` begins with.
+fn string_length(json: &[u8]) -> usize {
+    let mut at = 1;
+    while let Some(next) = json.get(at..).and_then(|rest| memchr::memchr2(b'"', b'\\', rest)) {
+        if json[at + next] == b'"' {
+            return at + next + 1;
+        }
+        at += next + 2;
+    }
+    json.len()
+}
+
+/// The number that `json` begins with.
+fn number_at(json: &str) -> &str {
     let in_number = |byte: &u8| matches!(byte, b'0'..=b'9' | b'-' | b'+' | b'.' | b'e' | b'E');
-    let text = &json[..json.bytes().take_while(in_number).count()];
-    if text.len() <= MAX_EXACT_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
+    &json[..json.bytes().take_while(in_number).count()]
+}
+
+/// Writes the number that `json` begins with, and returns its length there.
+fn write_number(json: &str, is_raw: bool, out: &mut Vec<u8>) -> Result<usize, String> {
+    let text = number_at(json);
+    if text.len() <= MAX_EXACT_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit())
+        || is_raw && parse_number(text).is_err()
+    {
         out.extend_from_slice(text.as_bytes());
     } else {
         let number = parse_number(text)?;
@@ -184,7 +222,7 @@ mod tests {
 
     fn canonical(json: &str) -> Result<String, String> {
         let mut out = Vec::new();
-        write(json, &mut out).map(|()| String::from_utf8(out).unwrap())
+        write(json, false, &mut out).map(|()| String::from_utf8(out).unwrap())
     }
 
     #[test]
@@ -233,6 +271,16 @@ mod tests {
         }
         for number in ["1541815603606036500", "0.10000000000000001", "1.000000000000000053e+300"] {
             assert!(canonical(number).is_ok(), "{number}");
+        }
+    }
+
+    #[test]
+    fn a_raw_number_is_found_outside_strings_and_kept() {
+        assert!(!has_raw_number(r#"{"a\"1e999": ["\\", 1e21, 0.10000000000000001, "9007199254740993"]}"#));
+        for raw in [r#"["\\",-1e999]"#, r#"{"id":9007199254740993,"n":2}"#] {
+            let mut out = Vec::new();
+            write(raw, true, &mut out).unwrap();
+            assert!(has_raw_number(raw) && out == raw.as_bytes(), "{raw}");
         }
     }
 

@@ -53,7 +53,7 @@ struct Declared {
 struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, rename_all = "camelCase")]
 struct Fields<'a> {
     #[serde(borrow)]
     family: Name<'a>,
@@ -69,6 +69,9 @@ struct Fields<'a> {
     /// How many of its key's versions are on the lines before it.
     #[serde(default)]
     after: u32,
+    /// Whether numbers that JavaScript cannot hold are meant as they are written.
+    #[serde(default)]
+    raw_numbers: bool,
 }
 
 fn even_if_null<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<&'a RawValue>, D::Error> {
@@ -145,7 +148,7 @@ impl Schema {
         if !line.trim_start().starts_with('{') {
             return Err("it must be a JSON object with a family, an id and a value".into());
         }
-        let Fields { family: Name(name), id, value, after, expires, retired } =
+        let Fields { family: Name(name), id, value, after, expires, retired, raw_numbers } =
             serde_json::from_str(line).map_err(explain)?;
         let declared =
             self.families.get(&*name).ok_or_else(|| format!("the app declares no family named {name:?}"))?;
@@ -169,7 +172,7 @@ impl Schema {
         let (value, mut json) = (raw.get(), Vec::new());
         let mut put_value = |items: &mut Vec<u8>, field: &str, value| {
             json.clear();
-            write_value(value, &id.0, field, &mut json).map(|()| put_chunk(items, &json))
+            write_value(value, raw_numbers, &id.0, field, &mut json).map(|()| put_chunk(items, &json))
         };
         let expected = |what| {
             move |_| {
@@ -180,7 +183,7 @@ impl Schema {
             return Err("only a line of versions may have the field `after`".into());
         }
         match kind {
-            Kind::Register => write_value(raw, &id.0, "", items)?,
+            Kind::Register => write_value(raw, raw_numbers, &id.0, "", items)?,
             Kind::Counter => {
                 let number = serde_json::from_str(value).map_err(expected("a number"))?;
                 let count = match Count::from_decimal(value) {
@@ -250,9 +253,15 @@ fn explain(error: serde_json::Error) -> String {
 }
 
 /// Appends a value as a function would have written it under this id and field, if one could have.
-fn write_value(value: &RawValue, id: &str, field: &str, out: &mut Vec<u8>) -> Result<(), String> {
+fn write_value(
+    value: &RawValue,
+    raw_numbers: bool,
+    id: &str,
+    field: &str,
+    out: &mut Vec<u8>,
+) -> Result<(), String> {
     let start = out.len();
-    canonical::write(value.get(), out)?;
+    canonical::write(value.get(), raw_numbers, out)?;
     if out.len() - start > max_value_bytes(id, field) {
         return Err(format!(
             "a value is more than a request may write, which is {} MiB",
