@@ -2,7 +2,8 @@
 //!
 //! Invariant: **an edit that its command has given up never undoes a later one** (rule 84). A deadline cannot ensure that, as this
 //! machine's clock may miss a pause. So an edit is declined if another on the same [subject](Edit::subject) has been made since it was
-//! sent. A command that is still there sends it again.
+//! sent. It is then **held**, with its code stored, until its command says that it is still there. That takes one short message, so a
+//! large deploy has as good a chance as the small ones that overtake it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ const MAX_PENDING: usize = 256;
 /// How many edits the map remembers. One that is tried again after more than these is refused.
 const REMEMBERED: usize = 64;
 pub const EDIT_TIMEOUT: Duration = Duration::from_secs(8);
-/// Why an edit is declined that has not been made, and may be sent again at once.
+/// Why an edit is declined that has not been made, and may be confirmed or sent again at once.
 pub const OVERTAKEN: &str = "another command has changed the same thing since this was sent";
 
 #[derive(Clone, Copy, PartialEq)]
@@ -37,6 +38,8 @@ enum Stage {
     /// It waits for the ledger nodes to note that, from this version.
     Announced(u64),
     Swapping,
+    /// It has been overtaken, and its command has been told. Only [`EditQueue::confirm`] lets it go on.
+    Held,
     /// Its caller will use it at once, so it is not done until the gateways have this version.
     Spreading(u64),
 }
@@ -47,6 +50,8 @@ struct Pending {
     edit: Edit,
     /// It had not been carried out by the version `after`, which rises as this controller learns so.
     ticket: Option<Ticket>,
+    /// Its command had not given it up at this version of the map, or no change to its subject has followed.
+    wanted_at: u64,
     /// For a deploy, its code.
     code: Option<CodeId>,
     is_stored: bool,
@@ -85,7 +90,7 @@ impl Pending {
         }
     }
 
-    /// Rule 84. Whether it has been carried out already, by this controller or another. It is declined if it may be too late.
+    /// Rule 84. Whether it has been carried out already, by this controller or another. It is declined if that cannot be told.
     fn is_done(&mut self, map: &Map) -> Result<bool, Declined> {
         let is_remembered = self.is_remembered();
         let Some(ticket) = self.ticket.as_mut().filter(|_| is_remembered) else { return Ok(false) };
@@ -98,18 +103,25 @@ impl Pending {
             let reason = "outcome unknown: many other changes have been made since this was sent; look, then try again";
             return Err(Declined::Invalid(reason.into()));
         }
-        let subject = self.edit.subject();
-        if map
-            .recent_edits
-            .subjects
-            .0
-            .iter()
-            .any(|&(other, version)| version > ticket.after && other.overlaps(subject))
-        {
-            return Err(Declined::NotNow(OVERTAKEN.into()));
-        }
         ticket.after = ticket.after.max(map.version);
         Ok(false)
+    }
+
+    /// Rule 84. Whether its command may have given it up before another change to its subject.
+    fn is_overtaken(&mut self, map: &Map) -> bool {
+        let (RecentEdits { forgotten, subjects: Since(subjects), .. }, subject) =
+            (&map.recent_edits, self.edit.subject());
+        let is_overtaken = self.ticket.is_some()
+            && self.is_remembered()
+            && !matches!(self.stage, Stage::Spreading(_))
+            && (*forgotten > self.wanted_at
+                || subjects
+                    .iter()
+                    .any(|&(other, version)| version > self.wanted_at && other.overlaps(subject)));
+        if !is_overtaken {
+            self.wanted_at = self.wanted_at.max(map.version);
+        }
+        is_overtaken
     }
 
     /// Rule 311. The map that the ledger nodes must have before `draft` may follow it, if its code keeps more of a feed.
@@ -154,6 +166,11 @@ pub fn answer(to: Peer, id: u64, reply: Result<Reply, Declined>, io: &mut dyn Io
     io.send(to, Admin::Answer { id, reply }.into());
 }
 
+/// It runs from an edit's sending, as that may have lain in a socket. A moment that is yet to come is another clock's.
+fn deadline(sent: Moment, now: Moment) -> Moment {
+    if sent <= now { sent + EDIT_TIMEOUT } else { now }
+}
+
 impl EditQueue {
     pub fn is_full(&self) -> bool {
         self.pending.len() >= MAX_PENDING
@@ -169,10 +186,30 @@ impl EditQueue {
         code: Option<CodeId>,
         now: Moment,
     ) {
-        // The deadline runs from its sending, as it may have lain in a socket. A moment that is yet to come is another clock's.
-        let sent = ticket.map_or(now, |ticket| ticket.sent_after);
-        let (stage, deadline) = (Stage::Unread, if sent <= now { sent + EDIT_TIMEOUT } else { now });
-        self.pending.push(Pending { from, id, edit, ticket, code, is_stored: false, stage, deadline });
+        let (stage, deadline) =
+            (Stage::Unread, deadline(ticket.map_or(now, |ticket| ticket.sent_after), now));
+        let wanted_at = ticket.map_or(0, |ticket| ticket.after);
+        self.pending.push(Pending {
+            from,
+            id,
+            edit,
+            ticket,
+            wanted_at,
+            code,
+            is_stored: false,
+            stage,
+            deadline,
+        });
+    }
+
+    /// Lets a held edit go on, as its command still wanted it at the version of this `ticket`. Returns whether there is one.
+    pub fn confirm(&mut self, from: Peer, id: u64, ticket: Ticket, now: Moment) -> bool {
+        let is_it =
+            |it: &&mut Pending| it.stage == Stage::Held && it.ticket.is_some_and(|own| own.id == ticket.id);
+        let Some(held) = self.pending.iter_mut().find(is_it) else { return false };
+        (held.from, held.id, held.wanted_at) = (from, id, ticket.after);
+        (held.stage, held.deadline) = (Stage::Unread, deadline(ticket.sent_after, now));
+        true
     }
 
     /// Takes the registry's answer to storing code. After a passing error, the deploy times out.
@@ -251,6 +288,9 @@ impl EditQueue {
     ) -> Option<Map> {
         let mut chosen = None;
         self.pending.retain_mut(|pending| {
+            if pending.stage == Stage::Held {
+                return true;
+            }
             match pending.is_done(map) {
                 Ok(false) => {}
                 Ok(true) if matches!(pending.stage, Stage::Spreading(_)) => {}
@@ -259,6 +299,10 @@ impl EditQueue {
                     answer(pending.from, pending.id, Err(declined), io);
                     return false;
                 }
+            }
+            if pending.is_overtaken(map) && pending.stage != Stage::Storing {
+                answer(pending.from, pending.id, Err(Declined::NotNow(OVERTAKEN.into())), io);
+                pending.stage = Stage::Held;
             }
             // After a pause, its caller may have gone on to later commands that this would undo.
             if pending.stage != Stage::Ready || chosen.is_some() || io.now() >= pending.deadline {
@@ -300,6 +344,7 @@ impl EditQueue {
         self.pending.retain_mut(|pending| {
             let late = now >= pending.deadline;
             let reply = match pending.stage {
+                Stage::Held => return !late,
                 Stage::Announced(_) if late => Err(Declined::NotNow(
                     "the old code is still live, as the ledgers have yet to note that a feed is to keep more"
                         .into(),

@@ -289,6 +289,34 @@ fn a_deploy_is_declined_only_for_a_later_change_to_the_same_apps_code() {
     }
 }
 
+#[test]
+fn an_overtaken_deploy_goes_on_only_once_its_command_has_confirmed_it_after_the_last_change() {
+    let mut cluster = Cluster::start();
+    let mut others = 100..;
+    let mut overtake = |cluster: &mut Cluster| {
+        let id = others.next().unwrap();
+        let other = Command::EditOnce(deploy(&id.to_string(), Manifest::default()), ticket(cluster, 1, id));
+        cluster.command(cluster.controller(1), other).unwrap();
+        cluster.registry.map().apps["app"].code
+    };
+    let send = |cluster: &mut Cluster, command| cluster.command(cluster.controller(0), command).map(drop);
+    let confirm =
+        |cluster: &mut Cluster| Command::Confirm(hence_wire::level::Since(Some(ticket(cluster, 0, 1))));
+    let mut late = Command::EditOnce(deploy("slow", Manifest::default()), ticket(&mut cluster, 0, 1));
+    for _ in 0..2 {
+        let code = overtake(&mut cluster);
+        assert_eq!(send(&mut cluster, late), Err(Declined::NotNow(hence_control::OVERTAKEN.into())));
+        cluster.world.run_for(ms(500));
+        assert_eq!(cluster.registry.map().apps["app"].code, code);
+        late = confirm(&mut cluster);
+    }
+    send(&mut cluster, late).unwrap();
+    let slow = hence_control::code_id(&hence_wire::message::invoke::Bundle::of("slow"));
+    assert_eq!(cluster.registry.map().apps["app"].code, slow);
+    let again = confirm(&mut cluster);
+    assert!(send(&mut cluster, again).is_err());
+}
+
 /// Holds its first swap up for a minute, as if the controller had frozen just after drafting it.
 struct SlowToSwap {
     registry: Box<dyn Registry>,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use hence_wire::codec::BadGreeting;
+use hence_wire::level::Since;
 use hence_wire::map::{Map, NodeId};
 use hence_wire::message::admin::{Admin, Command, Declined, Edit, Reply, Status, Ticket};
 use hence_wire::{Address, Message, Settings};
@@ -23,6 +24,7 @@ const GIVE_UP: Duration = Duration::from_secs(30);
 const TO_RESTART: Duration = Duration::from_secs(60);
 /// A registry that freezes while it writes makes the change on waking. It is never made after a later one.
 const OUTCOME_UNKNOWN: &str = "outcome unknown: the change may have been made, or may yet be";
+const NO_SENSE: &str = "a controller's answer makes no sense; use the cluster's version of hence";
 
 impl Cluster {
     /// The cluster as a controller sees it that has had the time to hear every node.
@@ -95,6 +97,10 @@ impl Cluster {
     pub fn edit(&self, edit: Edit) -> Result<Arc<Map>> {
         let began = Instant::now();
         let (mut attempt, id, mut first_version) = (0, crate::random_seed(), None);
+        let is_overtaken = |reply: &Result<Reply>| {
+            let declined = reply.as_ref().err().and_then(|error| error.downcast_ref());
+            matches!(declined, Some(Declined::NotNow(why)) if why == hence_control::OVERTAKEN)
+        };
         loop {
             let mut answered = match self.reach() {
                 Err(error) if attempt > 0 => return Err(error.context(OUTCOME_UNKNOWN)),
@@ -102,24 +108,27 @@ impl Cluster {
             };
             let after = *first_version.get_or_insert(answered[0].1.map.version);
             let (mut client, status) = answered.swap_remove(attempt % answered.len());
+            let is_late = || began.elapsed() > time_for(&edit, &status.map.settings);
             let ticket = Ticket { id, after, sent_after: status.taken };
-            let error = match ask(&mut client, Command::EditOnce(edit.clone(), ticket), EDIT_TIMEOUT) {
+            let mut reply = ask(&mut client, Command::EditOnce(edit.clone(), ticket), EDIT_TIMEOUT);
+            while is_overtaken(&reply) && !is_late() {
+                // That controller has found that no try had been carried out by then.
+                first_version = Some(after.max(status.map.version));
+                reply = confirm(&mut client, id);
+            }
+            ensure!(
+                attempt > 0 || !is_overtaken(&reply),
+                "nothing was changed, as other commands keep changing the same thing; try again"
+            );
+            let error = match reply {
                 Ok(Reply::Done(map)) => return Ok(map),
-                Ok(_) => bail!("a controller's answer makes no sense; use the cluster's version of hence"),
+                Ok(_) => bail!(NO_SENSE),
                 Err(error) if matches!(error.downcast_ref(), Some(Declined::Invalid(_))) => {
                     return Err(error);
                 }
                 Err(error) => error,
             };
-            if began.elapsed() > time_for(&edit, &status.map.settings) {
-                bail!("{OUTCOME_UNKNOWN} ({error:#}); see `hence status`, then try again");
-            }
-            if matches!(error.downcast_ref(), Some(Declined::NotNow(why)) if why == hence_control::OVERTAKEN)
-            {
-                // That controller has found that no try had been carried out by then. Only an unanswered one may yet be.
-                first_version = (attempt > 0).then_some(after.max(status.map.version));
-                continue;
-            }
+            ensure!(!is_late(), "{OUTCOME_UNKNOWN} ({error:#}); see `hence status`, then try again");
             attempt += 1;
             std::thread::sleep(Duration::from_millis(100));
         }
@@ -200,6 +209,13 @@ impl Cluster {
             _ => Ok(answered),
         }
     }
+}
+
+/// Tells the controller that holds the edit with this `id` that it is still wanted, after all the changes that it has seen.
+fn confirm(controller: &mut hence_net::Client, id: u64) -> Result<Reply> {
+    let Reply::Status(status) = ask(controller, Command::Glance, STATUS_TIMEOUT)? else { bail!(NO_SENSE) };
+    let ticket = Ticket { id, after: status.map.version, sent_after: status.taken };
+    ask(controller, Command::Confirm(Since(Some(ticket))), EDIT_TIMEOUT)
 }
 
 /// How long to go on trying an edit. It may have to outwait a gateway's lease first (rule 266).

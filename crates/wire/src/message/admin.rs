@@ -60,6 +60,8 @@ pub enum Command {
     Release {
         without: Vec<String>,
     },
+    /// To the controller that has just declined an `EditOnce` as overtaken: it is still wanted. Answered as that would be.
+    Confirm(crate::level::Since<2, Option<Ticket>>),
 }
 
 /// What tells an edit from a late or repeated copy of it.
