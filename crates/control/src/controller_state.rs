@@ -610,6 +610,7 @@ impl ControllerState {
                 placement::fullest(&self.map, &stores).map_or(0.0, |(_, share)| share),
             ),
             ("lease_holders".into(), self.leases.holders() as f64),
+            ("serving_machines_away".into(), self.liveness.guests.vacancies.count() as f64),
             ("frontier_lag_seconds".into(), lag.as_secs_f64()),
             ("slowest_ledger".into(), f64::from(self.follower.slowest().unwrap_or_default())),
         ];

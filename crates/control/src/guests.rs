@@ -1,6 +1,6 @@
 //! The [guests](hence_wire::guest) that one controller hears.
 //!
-//! **No two that are listed share a name or an address,** and nothing remains of one that has been silent for a while.
+//! **No two that are listed share a name or an address,** and only a [vacancy](crate::vacancies) remains of one that has been silent for a while.
 //! Each controller makes its own list from introductions alone, so one that restarts has it again within a heartbeat.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +12,8 @@ use hence_wire::guest::{Census, FIRST_GUEST, GuestSample, Introduction};
 use hence_wire::map::{MachineId, Map, Node, NodeId, Role};
 use hence_wire::message::probe::Neighbour;
 use hence_wire::{Address, Moment};
+
+use crate::vacancies::Vacancies;
 
 /// A silent guest is shown as down for this long. That outlasts the time for which its executors may stay in a roster.
 const REMEMBERED: Duration = Duration::from_secs(20);
@@ -45,6 +47,7 @@ pub struct Guests {
     /// The largest recent census, and when it was last reached.
     peak: (Census, Moment),
     next_sweep: Moment,
+    pub vacancies: Vacancies,
 }
 
 impl Guests {
@@ -77,7 +80,8 @@ impl Guests {
                 return Err(rival.node.name.clone());
             }
         }
-        rivals.iter().for_each(|&rival| self.remove(rival));
+        rivals.iter().for_each(|&rival| self.remove(rival, now));
+        self.vacancies.fill(&node);
         self.by_machine.insert((node.home(), id));
         self.by_name.insert(node.name.clone(), id);
         for (&role, &address) in &node.roles {
@@ -90,7 +94,7 @@ impl Guests {
     }
 
     pub fn depart(&mut self, id: NodeId, now: Moment) {
-        self.remove(id);
+        self.remove(id, now);
         self.departed.insert(id, now);
     }
 
@@ -98,12 +102,13 @@ impl Guests {
         self.departed.contains_key(&id)
     }
 
-    fn remove(&mut self, id: NodeId) {
+    fn remove(&mut self, id: NodeId, now: Moment) {
         let Some(Guest { node, .. }) = self.listed.remove(&id) else { return };
         self.by_machine.remove(&(node.home(), id));
         self.by_name.remove(&node.name);
         node.roles.values().for_each(|address| _ = self.by_address.remove(address));
         self.by_role.values_mut().for_each(|holders| _ = holders.remove(&id));
+        self.vacancies.open(id, node, now);
     }
 
     /// Forgets those that have long been silent. Returns whether it was time to look.
@@ -114,7 +119,7 @@ impl Guests {
         self.next_sweep = now + SWEEP_EVERY;
         let is_gone = |heard: Moment| now.since(heard.max(listening_since)) > REMEMBERED;
         let gone = Vec::from_iter(self.listed.iter().filter(|(_, it)| is_gone(it.heard)).map(|(&id, _)| id));
-        gone.into_iter().for_each(|id| self.remove(id));
+        gone.into_iter().for_each(|id| self.remove(id, now));
         self.departed.retain(|_, heard| !is_gone(*heard));
         true
     }

@@ -42,6 +42,7 @@ mod tally;
 mod timekeeper;
 mod trail;
 mod turnstile;
+mod vacancies;
 mod witness;
 
 pub use admission::outlasts_an_old_disk;

@@ -108,6 +108,7 @@ impl Liveness {
     pub fn review_guests(&mut self, map: &Map, now: Moment) {
         self.periods = Periods::of(map, self.guests.slowest_pace(now));
         if self.guests.sweep(self.listening_since, now) {
+            self.guests.vacancies.sweep(map, now);
             let silence = self.silence(Role::Gateway);
             self.node_roles.retain(|&(_, node), it| {
                 !is_guest(node) || now.since(it.heard) <= silence || self.guests.get(node).is_some()

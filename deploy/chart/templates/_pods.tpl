@@ -54,6 +54,8 @@ env:
   - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
   - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
   - { name: MACHINE, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+  # Kubernetes replaces serving pods and changes their number by itself, so `hence upgrade wait` need not count them.
+  - { name: HENCE_WAIT_FOR_SERVING, value: "1" }
 {{- end }}
 
 {{/* A container of `hence join`, up to its last common argument. */}}

@@ -176,3 +176,32 @@ fn nodes_at_one_address_stand_for_the_machines_that_they_are_told() {
         });
     }
 }
+
+#[test]
+fn a_roll_waits_until_each_serving_machine_is_back_or_replaced_in_its_zone() {
+    let (fleet, _core) = core("");
+    let serve = |machine| fleet.join(machine, "gateway,executor --cores 1 --notice-s 0");
+    let mut serving = Vec::from_iter((3..7).map(serve));
+    fleet.wait_until_serving(7);
+    fleet.cluster.run("upgrade wait --settle-s 0");
+    let is_held_up = |options: &str, reason: &str| {
+        eventually(reason, || {
+            let output = fleet
+                .cluster
+                .command(&format!("upgrade wait --settle-s 0 --timeout-s 1 {options}"))
+                .output()
+                .unwrap();
+            assert!(!output.status.success(), "it has not waited");
+            String::from_utf8_lossy(&output.stderr).contains(reason).then_some(())
+        })
+    };
+    serving[3].signal(libc::SIGTERM);
+    eventually("it has left", || (!serving[3].is_running()).then_some(()));
+    let _elsewhere = serve(7);
+    fleet.wait_until_serving(7);
+    is_held_up("", "1 of the serving machines");
+    is_held_up("--serving 5", "only 4 of 5");
+    fleet.cluster.run("upgrade wait --settle-s 0 --serving 4");
+    let _heir = serve(9);
+    fleet.cluster.run("upgrade wait --settle-s 0");
+}

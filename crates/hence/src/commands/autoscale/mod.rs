@@ -9,7 +9,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use hence_wire::map::{COPIES, Role};
+use hence_wire::guest::is_guest;
+use hence_wire::map::{COPIES, NodeId, Role};
 use hence_wire::message::admin::Status;
 use pool::{Action, Limits, Machine, Pool};
 use serde::Serialize;
@@ -119,8 +120,9 @@ impl Autoscale {
                             pool.step(&kind.listed(status), &zones, wanted, Instant::now())
                         {
                             let (this, kind, report) = (&self, *kind, report.clone());
+                            let listed_as = node_named(&status.map, &machine.name).ok();
                             scope.spawn(move || {
-                                let done = this.carry_out(cluster, action, kind, &machine);
+                                let done = this.carry_out(cluster, action, kind, &machine, listed_as);
                                 let done = done.inspect_err(|error| eprintln!("{}: {error:#}", machine.name));
                                 _ = report.send((kind, action, machine.name, done.is_ok()));
                             });
@@ -132,7 +134,14 @@ impl Autoscale {
         })
     }
 
-    fn carry_out(&self, cluster: &Cluster, action: Action, kind: Kind, machine: &Machine) -> Result<()> {
+    fn carry_out(
+        &self,
+        cluster: &Cluster,
+        action: Action,
+        kind: Kind,
+        machine: &Machine,
+        listed_as: Option<NodeId>,
+    ) -> Result<()> {
         let verb = if action == Action::Get { "get" } else { "release" };
         let words = [verb, kind.name(), &machine.name, &machine.zone];
         print(words.join(" "));
@@ -149,7 +158,10 @@ impl Autoscale {
             .status();
         let status = status.with_context(|| format!("cannot run {}", self.program.display()))?;
         ensure!(status.success(), "`{} {verb}` ended with {status}", self.program.display());
-        Ok(())
+        // A rolling restart would otherwise wait for it to come back.
+        listed_as
+            .filter(|&node| action == Action::Release && is_guest(node))
+            .map_or(Ok(()), |guest| cluster.forget(guest))
     }
 }
 

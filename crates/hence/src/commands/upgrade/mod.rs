@@ -5,6 +5,7 @@
 
 mod finalise;
 mod roll;
+mod serving;
 
 use std::io::ErrorKind::{NotFound, QuotaExceeded, StorageFull};
 use std::io::Write;
@@ -53,6 +54,10 @@ enum Step {
         /// How much longer to wait then, for caches to warm
         #[arg(long, value_name = "N", default_value_t = roll::SETTLE_S)]
         settle_s: u32,
+        /// How many serving machines to wait for, if their number is changing [default: one for each that has stopped in
+        /// the last hour]
+        #[arg(long, value_name = "N", env = "HENCE_WAIT_FOR_SERVING")]
+        serving: Option<usize>,
     },
     /// Turns on what is new in this release, once every node runs it. There is no way back from this
     #[command(alias = "finalize")]
@@ -64,10 +69,10 @@ impl Upgrade {
         let cluster = Cluster::open(dir)?;
         match self.step {
             Some(Step::Finalise) => finalise::finalise(&cluster),
-            Some(Step::Wait { timeout_s, settle_s }) => {
+            Some(Step::Wait { timeout_s, settle_s, serving }) => {
                 let patience = Duration::from_secs(timeout_s.into());
-                roll::wait_until_whole(&cluster, Started::default(), patience)?;
-                roll::settle(&cluster, settle_s, patience)?;
+                roll::wait_until_whole(&cluster, Started::default(), serving, patience)?;
+                roll::settle(&cluster, settle_s, serving, patience)?;
                 print("The cluster is whole, so one zone may be restarted");
                 Ok(())
             }

@@ -32,7 +32,7 @@ pub fn roll(local: &Local) -> Result<()> {
     let zones = running.into_iter().into_group_map_by(|node| local.plan.node(node, &local.cluster.dir).zone);
     for (turn, (zone, nodes)) in zones.into_iter().sorted_by(|a, b| a.0.cmp(&b.0)).enumerate() {
         if turn > 0 {
-            settle(local.cluster, SETTLE_S, LOCAL_PATIENCE)?;
+            settle(local.cluster, SETTLE_S, None, LOCAL_PATIENCE)?;
         }
         local.stop_in_order(&nodes)?;
         start(local, &nodes)?;
@@ -43,17 +43,22 @@ pub fn roll(local: &Local) -> Result<()> {
 
 fn start(local: &Local, nodes: &[Planned]) -> Result<()> {
     let started = local.start(&local.startable(nodes)?)?;
-    wait_until_whole(local.cluster, started, LOCAL_PATIENCE)
+    wait_until_whole(local.cluster, started, None, LOCAL_PATIENCE)
 }
 
 /// Leaves a cluster that is whole alone for a while, and returns once it is still whole.
-pub fn settle(cluster: &Cluster, seconds: u32, patience: Duration) -> Result<()> {
+pub fn settle(cluster: &Cluster, seconds: u32, serving: Option<usize>, patience: Duration) -> Result<()> {
     std::thread::sleep(Duration::from_secs(seconds.into()));
-    wait_until_whole(cluster, Started::default(), patience)
+    wait_until_whole(cluster, Started::default(), serving, patience)
 }
 
-/// Returns once a zone may be stopped.
-pub fn wait_until_whole(cluster: &Cluster, mut started: Started, patience: Duration) -> Result<()> {
+/// Returns once a zone may be stopped. `serving` is how many serving machines there should be, if that is known.
+pub fn wait_until_whole(
+    cluster: &Cluster,
+    mut started: Started,
+    serving: Option<usize>,
+    patience: Duration,
+) -> Result<()> {
     let mut first_frontier = None;
     wait("Waiting until the cluster is whole", patience, || {
         started.check()?;
@@ -61,7 +66,9 @@ pub fn wait_until_whole(cluster: &Cluster, mut started: Started, patience: Durat
             Ok(_) if Shortfall::of(cluster).is_some() => Some("a member of etcd is down".into()),
             Ok(status) => {
                 let since = *first_frontier.get_or_insert(status.frontier);
-                started_but_unheard(&status, &started).or_else(|| shortcoming(&status, since))
+                started_but_unheard(&status, &started)
+                    .or_else(|| shortcoming(&status, since))
+                    .or_else(|| super::serving::absence(&status, serving))
             }
             Err(error) => Some(error.to_string()),
         })

@@ -1,0 +1,16 @@
+# A roll did not wait for serving machines
+
+**Found by** an independent test of upgrades.
+
+**How it showed.** Each zone's serving machine failed to start again, and `hence upgrade wait` called the cluster whole until the last gateway had gone.
+
+**The cause.** A guest that leaves is dropped from the status, and the command judged only what was listed.
+
+**The fix.** Each controller keeps a vacancy for a guest that has gone, for an hour or until its namesake or a like machine of its zone joins, and reports their number as a gauge. The command takes the highest, as the controller of the restarted zone knows of none. `hence autoscale` and `hence node remove` cancel a vacancy.
+Controllers of 424dc34a have no such gauge, so while one runs, each zone with a store must have a gateway. That misses a zone of which only some machines are back.
+
+A count that the command saves in its folder was turned down: a plain restart has no earlier command, and pods' folders do not last. Judging by the zones' balance alone would refuse uneven fleets for ever.
+
+**The test.** `a_roll_waits_until_each_serving_machine_is_back_or_replaced_in_its_zone`.
+
+**The cost.** Nothing tells a machine that is gone for good from one that is restarting. So for an hour after a fleet has shrunk by other means, the command needs `--serving N`. The chart sets that, as Kubernetes replaces serving pods itself.
