@@ -47,6 +47,9 @@ pub struct Saved {
     pub starter: NodeId,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub threw: bool,
+    /// It only found its job's guard, under which the next step runs the function.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub moved: bool,
     /// The date to which a step that claims a request has moved its field.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claimed_until: Option<u64>,
@@ -61,9 +64,16 @@ impl Saved {
         Saved {
             starter: step.starter,
             threw: matches!(failure, Some(Failure::Error { .. })),
+            moved: matches!(failure, Some(Failure::Moved(_))),
             claimed_until: claimant.map(|_| now + outgoing::CLAIM),
             claimant,
         }
+    }
+
+    /// Whether a step with this `outcome`, or with none, was a try of its job, and did not only prepare one.
+    pub fn is_a_try(step: &Step, outcome: Option<&Outcome>) -> bool {
+        (step.action.runs_function() || matches!(step.action, Action::Sent { .. }))
+            && !outcome.and_then(Saved::of).is_some_and(|saved| saved.moved)
     }
 
     pub fn outcome(&self) -> Outcome {

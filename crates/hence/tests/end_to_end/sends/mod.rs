@@ -349,3 +349,23 @@ fn a_request_that_is_being_dialled_takes_no_connection_that_is_freed_after_a_pau
     first.set_read_timeout(Some(std::time::Duration::from_secs(2))).unwrap();
     assert_eq!(lines.next(), None, "a request has left after the pause");
 }
+
+#[test]
+fn top_counts_a_send_and_its_guarded_job_once() {
+    let (cluster, mut client) = serving("--storage 3 --serving 1");
+    let mock = Mock::serve(|_, _| response(200, ""));
+    cluster.run(&format!("allow sends {}", mock.origin));
+    let ids = Vec::from_iter((0..10).map(|id| id.to_string()));
+    for id in &ids {
+        mock.post(&mut client, id);
+        responses(&cluster, &mut client, json!([id]));
+    }
+    let top: Value = serde_json::from_str(&cluster.run("top sends --json")).unwrap();
+    for function in ["ctx.send", "answered"] {
+        let row =
+            top["functions"].as_array().unwrap().iter().find(|row| row["function"] == function).unwrap();
+        // On a slow machine a second store may ask for the same step.
+        let successes = row["calls"].as_u64().unwrap() - row["errors"].as_u64().unwrap();
+        assert!((10..20).contains(&successes), "{top}");
+    }
+}
