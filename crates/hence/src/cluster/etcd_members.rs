@@ -2,18 +2,20 @@
 
 use std::fmt;
 use std::io::ErrorKind;
-use std::net::TcpStream;
-use std::time::Duration;
+use std::net::{IpAddr, TcpListener, TcpStream};
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hence_wire::Address;
 use hence_wire::message::admin::{Command, Reply};
 
 use super::{Cluster, Etcd, ask};
-use crate::commands::resolve;
+use crate::commands::{resolve, unbracketed};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
+/// Name servers may keep an old answer for a minute or so.
+const NAME_PUBLISHED_WITHIN: Duration = Duration::from_secs(120);
 
 /// It is shown as `HOST:PORT`.
 #[derive(PartialEq, PartialOrd)]
@@ -40,6 +42,28 @@ impl EtcdMember {
 
     pub fn peer_address(&self) -> Result<Address> {
         Ok(Address::new(resolve(&self.host)?, self.port + 1))
+    }
+
+    /// For this machine's own member: the address to listen at. A machine that has just started may have to wait for its
+    /// name to be published, or to stop giving its last address.
+    pub fn await_own_address(&self) -> Result<IpAddr> {
+        let (began, mut has_said) = (Instant::now(), false);
+        let is_a_name = unbracketed(&self.host).parse::<IpAddr>().is_err();
+        loop {
+            let own = resolve(&self.host).and_then(|ip| {
+                let bound = TcpListener::bind((ip, 0)).map(|_| ip);
+                bound.with_context(|| format!("cannot listen on {ip}, which is the address of {}", self.host))
+            });
+            match own {
+                Err(error) if is_a_name && began.elapsed() < NAME_PUBLISHED_WITHIN => {
+                    if !std::mem::replace(&mut has_said, true) {
+                        eprintln!("Waiting for {} to be this machine's name: {error:#}", self.host);
+                    }
+                    std::thread::sleep(Duration::from_millis(250));
+                }
+                own => return own,
+            }
+        }
     }
 
     /// Whether its machine is up, and etcd does not listen there.

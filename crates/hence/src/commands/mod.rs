@@ -52,7 +52,7 @@ use anyhow::Result;
 
 pub use call::Call;
 pub use logs::Tail;
-pub use machines::resolve;
+pub use machines::{resolve, unbracketed};
 pub use state::State;
 pub use status::Report;
 pub use top::Top;

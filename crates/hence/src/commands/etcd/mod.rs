@@ -22,7 +22,7 @@ use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use self::restarted::Admission;
 pub use self::shortfall::Shortfall;
-use super::machines::{resolve, unbracketed};
+use super::machines::unbracketed;
 use crate::cluster::{self, Cluster, EtcdMember};
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -93,7 +93,7 @@ impl Etcd {
             let identity = newcomer::wait(cluster, &config, planned, own)?;
             self.set_remains_aside()?;
             // Its restart would fail a client's request, so until then it listens for none but this process.
-            let port = TcpListener::bind((resolve(&own.host)?, 0))?.local_addr()?.port();
+            let port = TcpListener::bind((own.await_own_address()?, 0))?.local_addr()?.port();
             let alone = EtcdConfig { endpoints: vec![format!("{}:{port}", own.host)], ..config.clone() };
             match self.start_first(self.command(cluster, own, &identity, port)?, alone)? {
                 FirstStart::CaughtUp => return Ok(identity),
@@ -140,7 +140,7 @@ impl Etcd {
         identity: &[String],
         client_port: u16,
     ) -> Result<Command> {
-        let (EtcdMember { host, port, scheme }, listen) = (own, resolve(&own.host)?);
+        let (EtcdMember { host, port, scheme }, listen) = (own, own.await_own_address()?);
         self.make_folders().with_context(|| format!("cannot make {}", self.data.display()))?;
         let mut command = Command::new("etcd");
         command.arg("--data-dir").arg(&self.data).args(identity).args([
@@ -269,7 +269,8 @@ fn answer_while<T>(
     answer: impl FnMut(admin::Command) -> Reply + Send,
     wait: impl FnOnce() -> T,
 ) -> Result<T> {
-    let listener = crate::node::bind(own.peer_address()?, hence_net::Listener::bind)?;
+    let listener =
+        crate::node::bind(Address::new(own.await_own_address()?, own.port + 1), hence_net::Listener::bind)?;
     let mut driver = hence_net::Driver::new(Some(listener), cluster.membership())?;
     let waker = driver.waker();
     std::thread::scope(|scope| {
