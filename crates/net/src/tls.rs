@@ -15,12 +15,13 @@ use rcgen::{
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
 
 /// The name that every member's certificate carries.
-const MEMBER: &str = "member.hence.internal";
+pub const MEMBER: &str = "member.hence.internal";
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadCredentials {
@@ -139,7 +140,24 @@ impl Tls {
 
 /// The serving side of TLS.
 #[derive(Clone)]
-pub struct Acceptor(Arc<RwLock<Arc<ServerConfig>>>);
+pub struct Acceptor {
+    config: Arc<RwLock<Arc<ServerConfig>>>,
+    /// Gives the certificate for clients that ask for [`MEMBER`], if they get another than the rest.
+    member: Option<Arc<dyn ResolvesServerCert>>,
+}
+
+/// Chooses a certificate by the name that a client asks for.
+#[derive(Debug)]
+struct ByName {
+    member: Arc<dyn ResolvesServerCert>,
+    other: Arc<dyn ResolvesServerCert>,
+}
+
+impl ResolvesServerCert for ByName {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        if hello.server_name() == Some(MEMBER) { &self.member } else { &self.other }.resolve(hello)
+    }
+}
 
 impl Acceptor {
     /// For HTTPS: it asks clients for no certificate. Both arguments are PEM.
@@ -158,16 +176,31 @@ impl Acceptor {
     pub fn renew(&self, pem: &str) -> Result<(), BadCredentials> {
         let renewed = Acceptor::https(pem, pem)?.config();
         check_dates(&CertificateDer::from_pem_slice(pem.as_bytes())?)?;
-        *self.0.write().expect("no holder panics") = renewed;
+        self.serve(&renewed);
         Ok(())
     }
 
+    /// Has it show the cluster's own certificate to clients that ask for [`MEMBER`], as the cluster's commands do.
+    pub fn also_as_member(self, tls: &Tls) -> Acceptor {
+        let both = Acceptor { member: Some(tls.server.config().cert_resolver.clone()), ..self };
+        both.serve(&both.config());
+        both
+    }
+
+    fn serve(&self, config: &ServerConfig) {
+        let mut config = config.clone();
+        if let Some(member) = self.member.clone() {
+            config.cert_resolver = Arc::new(ByName { member, other: config.cert_resolver });
+        }
+        *self.config.write().expect("no holder panics") = Arc::new(config);
+    }
+
     fn new(config: ServerConfig) -> Acceptor {
-        Acceptor(Arc::new(RwLock::new(Arc::new(config))))
+        Acceptor { config: Arc::new(RwLock::new(Arc::new(config))), member: None }
     }
 
     fn config(&self) -> Arc<ServerConfig> {
-        self.0.read().expect("no holder panics").clone()
+        self.config.read().expect("no holder panics").clone()
     }
 
     pub fn accept(&self) -> Connection {

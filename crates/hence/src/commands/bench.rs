@@ -17,7 +17,7 @@ impl Bench {
         if self.arguments.needs_cluster() && self.arguments.target.urls.is_empty() {
             let (cluster, target) = (Cluster::open(dir)?, &mut self.arguments.target);
             let status = cluster.status()?;
-            target.urls = super::client::gateways(&status)?;
+            target.urls = super::way::gateways(&status)?;
             target.ca = target.ca.take().or_else(|| cluster.credentials().authority());
             if target.key.is_none() {
                 target.key = Some(super::keys::usual(&cluster, &status.map, &target.app)?);
@@ -39,6 +39,6 @@ impl Bench {
 
 /// Whether `dir` holds a cluster that this build can command, and one of `urls` is its.
 fn serves(dir: &Path, urls: &[String]) -> bool {
-    let gateways = Cluster::open(dir).and_then(|cluster| super::client::gateways(&cluster.status()?));
+    let gateways = Cluster::open(dir).and_then(|cluster| super::way::gateways(&cluster.status()?));
     gateways.is_ok_and(|gateways| gateways.iter().any(|gateway| urls.contains(gateway)))
 }

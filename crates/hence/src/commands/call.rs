@@ -5,7 +5,8 @@ use hence_wire::auth::Access;
 use hence_wire::map::{App, Manifest};
 use ureq::http::HeaderValue;
 
-use super::client::{Client, Request, Session, Way};
+use super::client::{Client, Request, Session};
+use super::way::Way;
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner};
 

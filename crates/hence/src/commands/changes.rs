@@ -16,10 +16,11 @@ use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
 
-use super::client::{Client, Request, Session, Way, has_code, may_be_too_large};
+use super::client::{Client, Request, Session, has_code, may_be_too_large};
 use super::import::await_barrier;
 use super::indexes;
 use super::scans::status_after_all_writes;
+use super::way::Way;
 use crate::cluster::{Cluster, app_named, in_parallel};
 use crate::terminal::print;
 

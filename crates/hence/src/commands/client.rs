@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hence_causal::Time;
-use hence_wire::map::Role;
 use hence_wire::message::admin::Status;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use ureq::http::HeaderValue;
-use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
+use super::way::{Gateway, Way};
 use crate::cluster::{Cluster, lock, read_file, write_file};
 
 const GIVE_UP: Duration = Duration::from_secs(30);
@@ -27,33 +26,13 @@ const MAX_HEADER: usize = 6000;
 const MAX_ANSWER: u64 = 32 << 20;
 const TOO_MANY_MISSES: &str = "too_many_misses";
 
-/// How a command reaches the gateways.
-#[derive(clap::Args, Default)]
-pub struct Way {
-    /// Call through this URL, for gateways whose certificate is your own and names another host
-    #[arg(long, value_name = "URL", env = "HENCE_GATEWAY")]
-    gateway: Option<String>,
-    /// A PEM file of who signed that certificate [default: the public authorities with --gateway, or else the cluster's]
-    #[arg(long, value_name = "FILE", env = "HENCE_AUTHORITY")]
-    authority: Option<PathBuf>,
-}
-
-impl Way {
-    /// For commands that have no such options.
-    pub fn from_environment() -> Way {
-        let authority = std::env::var_os("HENCE_AUTHORITY").map(Into::into);
-        Way { gateway: std::env::var("HENCE_GATEWAY").ok(), authority }
-    }
-}
-
 /// Calls one app. Its clones share their connections.
 #[derive(Clone)]
 pub struct Client {
     app: String,
     key: String,
-    http: ureq::Agent,
     /// In the order in which they are tried.
-    gateways: Vec<String>,
+    gateways: Vec<Gateway>,
     /// A load balancer may have made attempts of its own, so only a gateway can say that a key was never used.
     may_be_balanced: bool,
     receipt_life: Duration,
@@ -133,12 +112,9 @@ impl Client {
     pub fn new(cluster: &Cluster, status: &Status, app: &str, internal: bool, way: Way) -> Result<Client> {
         let key =
             if internal { super::keys::internal } else { super::keys::usual }(cluster, &status.map, app)?;
-        let (may_be_balanced, receipt_life) = (way.gateway.is_some(), status.map.settings.receipt_life);
-        let (http, gateways) = match way.gateway {
-            Some(url) => (http(way.authority)?, vec![url.trim_end_matches('/').to_owned()]),
-            None => (http(way.authority.or_else(|| cluster.credentials().authority()))?, gateways(status)?),
-        };
-        Ok(Client { app: app.into(), key, http, gateways, may_be_balanced, receipt_life })
+        let (may_be_balanced, receipt_life) = (way.may_be_balanced(), status.map.settings.receipt_life);
+        let gateways = way.gateways(cluster, status, GIVE_UP)?;
+        Ok(Client { app: app.into(), key, gateways, may_be_balanced, receipt_life })
     }
 
     /// The one with this number, of several that work side by side. They begin at different gateways.
@@ -150,7 +126,7 @@ impl Client {
 
     /// Tries until the outcome is known or time is up. Returns the result, as JSON.
     pub fn call(&mut self, request: Request, session: &mut Session) -> Result<String> {
-        let Client { app, key, http, gateways, may_be_balanced, receipt_life } = self;
+        let Client { app, key, gateways, may_be_balanced, receipt_life } = self;
         let Request { function, arguments, idempotency_key, user, is_idempotent, is_divisible, on_retry } =
             request;
         let idempotency_key = idempotency_key.or_else(|| is_idempotent.then(crate::random_hex::<16>));
@@ -172,18 +148,19 @@ impl Client {
         let call_path = format!("call/{}", utf8_percent_encode(function, NON_ALPHANUMERIC));
 
         let began = hence_net::now();
-        let (mut attempts, mut problem) = (Attempts::new(gateways.clone()), String::new());
+        let (mut attempts, mut problem) = (Attempts::new(gateways.len()), String::new());
         let mut is_in_doubt = false;
         loop {
             if (!is_in_doubt || hence_net::now().since(began) <= give_up)
                 && let Some(gateway) = attempts.free_gateway()
             {
+                let Gateway { url, origin, http } = &gateways[gateway];
                 let held = session.tokens()?;
                 let tokens = first_tokens(&held).to_owned();
                 // Too many for one header are first joined, a part at a time.
                 let is_call = tokens.len() == held.len();
                 let path = if is_call { &call_path } else { "session" };
-                let mut request = (http.post(format!("{gateway}/v1/apps/{app}/{path}")))
+                let mut request = (http.post(format!("{origin}/v1/apps/{app}/{path}")))
                     .header("Authorization", format!("Bearer {key}"))
                     .header("Idempotency-Key", idempotency_key.as_bytes())
                     .header("Hence-Session", &tokens);
@@ -192,7 +169,7 @@ impl Client {
                 }
                 let arguments = arguments.to_owned();
                 is_in_doubt |= attempts.under_way > 0;
-                attempts.start(gateway, move || {
+                attempts.start(gateway, url.clone(), move || {
                     let mut answer = request.send(arguments)?;
                     Ok((
                         answer.body_mut().with_config().limit(MAX_ANSWER).read_to_string()?,
@@ -216,8 +193,7 @@ impl Client {
                     }
                     if answer.status() == 200 {
                         // It is the likeliest to answer the next call.
-                        let answered = gateways.iter().position(|it| Some(it) == attempts.free.back());
-                        gateways.rotate_left(answered.unwrap_or_default());
+                        gateways.rotate_left(attempts.free.back().copied().unwrap_or_default());
                         return Ok(body);
                     }
                     let problem: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
@@ -252,27 +228,27 @@ impl Client {
 
 /// Hedged requests: a silent gateway may only be slow, so it is waited for while the next is asked.
 struct Attempts<T> {
-    /// The gateways that have no attempt under way, the next first.
-    free: VecDeque<String>,
+    /// The numbers of the gateways that have no attempt under way, the next first.
+    free: VecDeque<usize>,
     under_way: usize,
-    finish: Sender<(String, Result<T>)>,
-    finished: Receiver<(String, Result<T>)>,
+    finish: Sender<(usize, Result<T>)>,
+    finished: Receiver<(usize, Result<T>)>,
 }
 
 impl<T: Send + 'static> Attempts<T> {
-    fn new(gateways: Vec<String>) -> Attempts<T> {
+    fn new(gateways: usize) -> Attempts<T> {
         let (finish, finished) = channel();
-        Attempts { free: gateways.into(), under_way: 0, finish, finished }
+        Attempts { free: (0..gateways).collect(), under_way: 0, finish, finished }
     }
 
-    fn free_gateway(&mut self) -> Option<String> {
+    fn free_gateway(&mut self) -> Option<usize> {
         self.free.pop_front_if(|_| self.under_way < MAX_ATTEMPTS)
     }
 
-    fn start(&mut self, gateway: String, attempt: impl FnOnce() -> Result<T> + Send + 'static) {
+    fn start(&mut self, gateway: usize, url: String, attempt: impl FnOnce() -> Result<T> + Send + 'static) {
         let finish = self.finish.clone();
         self.under_way += 1;
-        std::thread::spawn(move || _ = finish.send((gateway.clone(), attempt().context(gateway))));
+        std::thread::spawn(move || _ = finish.send((gateway, attempt().context(url))));
     }
 
     /// How the next attempt to end does so, or `None` if it is time for another.
@@ -301,33 +277,6 @@ fn key_after_refusal(refused: Time, now: Time) -> String {
 fn first_tokens(held: &str) -> &str {
     let mut commas = held.match_indices(',').map(|(at, _)| at);
     &held[..commas.find(|&at| at > MAX_HEADER).unwrap_or(held.len())]
-}
-
-/// The URLs of those that are up.
-pub fn gateways(status: &Status) -> Result<Vec<String>> {
-    let up = status.roles.iter().filter(|role| role.role == Role::Gateway && role.up);
-    let urls: Vec<_> = up.filter_map(|role| status.map.nodes.get(&role.node)?.url.clone()).collect();
-    ensure!(!urls.is_empty(), "no gateway is up; see `hence status`");
-    Ok(urls)
-}
-
-fn http(authority: Option<PathBuf>) -> Result<ureq::Agent> {
-    let mut tls = TlsConfig::builder();
-    if let Some(path) = authority {
-        let unreadable = || format!("cannot read a certificate from {}", path.display());
-        let pem = std::fs::read(&path).with_context(unreadable)?;
-        let mut authorities = Vec::new();
-        for item in parse_pem(&pem) {
-            if let PemItem::Certificate(authority) = item.with_context(unreadable)? {
-                authorities.push(authority);
-            }
-        }
-        anyhow::ensure!(!authorities.is_empty(), unreadable());
-        tls = tls.root_certs(RootCerts::new_with_certs(&authorities));
-    }
-    let config =
-        ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls.build());
-    Ok(config.timeout_connect(Some(Duration::from_secs(2))).timeout_global(Some(GIVE_UP)).build().into())
 }
 
 #[cfg(test)]

@@ -95,7 +95,7 @@ impl Dev {
     }
 
     fn watch(&self, cluster: &Cluster, app: &str) -> Result<()> {
-        let gateway = super::client::gateways(&cluster.status()?)?.swap_remove(0);
+        let gateway = super::way::gateways(&cluster.status()?)?.swap_remove(0);
         print(format!(
             "Serving {gateway}/v1/apps/{app}/call/FUNCTION. `hence key {app}` prints a key; Ctrl-C stops."
         ));

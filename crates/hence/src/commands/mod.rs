@@ -45,6 +45,7 @@ mod up;
 mod upgrade;
 mod used_keys;
 mod verify;
+mod way;
 
 use std::path::PathBuf;
 

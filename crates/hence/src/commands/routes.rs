@@ -76,7 +76,7 @@ pub fn urls(status: &Status, app: &str) -> Result<Vec<String>> {
     let is_on_loopback = |url: &Url| {
         url.host_str().is_some_and(|host| host.parse().is_ok_and(|ip: Ipv4Addr| ip.is_loopback()))
     };
-    let local = super::client::gateways(status)?.into_iter().find_map(|gateway| {
+    let local = super::way::gateways(status)?.into_iter().find_map(|gateway| {
         let mut url = Url::parse(&gateway).ok().filter(|url| is_its_own && is_on_loopback(url))?;
         url.set_ip_host(address.into()).ok().map(|()| url.origin().ascii_serialization())
     });

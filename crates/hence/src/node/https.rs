@@ -20,9 +20,12 @@ impl Https {
         Https { acceptor, file: None }
     }
 
-    pub fn from_file(path: &Path) -> Result<Https> {
+    pub fn from_file(path: &Path, members: &hence_net::Tls) -> Result<Https> {
         let pem = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Https { acceptor: Acceptor::https(&pem, &pem)?, file: Some((path.to_owned(), pem)) })
+        Ok(Https {
+            acceptor: Acceptor::https(&pem, &pem)?.also_as_member(members),
+            file: Some((path.to_owned(), pem)),
+        })
     }
 
     /// Starts the thread that follows the file, if there is one.

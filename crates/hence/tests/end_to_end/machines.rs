@@ -623,3 +623,50 @@ fn a_new_folder_keeps_the_tenure_that_only_etcd_knows_of() {
     let _node = start(3);
     assert_eq!(tenure(), held);
 }
+
+#[test]
+fn commands_call_and_build_indexes_through_a_gateway_that_has_its_own_certificate() {
+    let fleet = Fleet::init("etcds", 1);
+    let site = rcgen::generate_simple_self_signed(["shop.example.com".to_owned()]).unwrap();
+    let write =
+        |name: &str, text: &str| std::fs::write(fleet.cluster.scratch.path().join(name), text).unwrap();
+    write("site.pem", &(site.cert.pem() + &site.signing_key.serialize_pem()));
+    write("line", r#"{"family": "posts", "id": "p", "value": 1}"#);
+    let mut running = vec![fleet.start("etcd", 0)];
+    running.extend((0..3).map(|machine| fleet.join(machine, "controller,storage")));
+    let port = fleet.cluster.ports.first;
+    running.push(fleet.start(
+        &format!("join --https-certificate site.pem --zone z0 --port {port} --roles gateway,executor"),
+        3,
+    ));
+    fleet.wait_until_serving(4);
+    let source = "import { index, query, register } from 'hence';
+        const all = index('all', register('posts'), () => [{ in: '' }]);
+        export const listed = query(async (ctx) => (await all.page(ctx, '')).items.length);";
+    fleet.cluster.deploy(&fleet.cluster.write_app("blog", source));
+    fleet.cluster.run("import blog line");
+    assert_eq!(fleet.cluster.run("call blog listed"), "1");
+}
+
+#[test]
+fn a_member_of_etcd_waits_for_its_name_to_be_published() {
+    if !has_namespace("--mount", "machines::a_member_of_etcd_waits_for_its_name_to_be_published") {
+        return;
+    }
+    let cluster = Cluster::unstarted();
+    let path = |name: &str| cluster.scratch.path().join(name);
+    // Names come only from the test's own file.
+    for (name, text) in [("hosts", ""), ("nsswitch.conf", "hosts: files\n")] {
+        std::fs::write(path(name), text).unwrap();
+        succeeds(Command::new("mount").arg("--bind").arg(path(name)).arg(Path::new("/etc").join(name)));
+    }
+    cluster.run(&format!("init --registry etcds://member.test:{}", cluster.ports.first));
+    let mut etcd =
+        Foreground::start(&mut cluster.command("etcd --address member.test --data etcd"), &path("etcd.log"));
+    eventually("it waits", || {
+        assert!(etcd.is_running(), "it has exited");
+        std::fs::read_to_string(path("etcd.log")).unwrap().contains("Waiting for member.test").then_some(())
+    });
+    std::fs::write(path("hosts"), format!("{} member.test\n", host(0))).unwrap();
+    eventually("etcd listens", || std::net::TcpStream::connect((host(0), cluster.ports.first)).ok());
+}

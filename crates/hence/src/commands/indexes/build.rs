@@ -15,10 +15,11 @@ use hence_wire::message::survey::Selection;
 
 use super::{is_built, mark_now, move_on, next_mark, publish, raise};
 use crate::cluster::{Cluster, app_named, in_parallel};
-use crate::commands::client::{Client, Request, Session, Way, may_be_too_large};
+use crate::commands::client::{Client, Request, Session, may_be_too_large};
 use crate::commands::export_date::await_ledgers;
 use crate::commands::import::await_barrier;
 use crate::commands::scans::{scan, status_after_all_writes, with_retries};
+use crate::commands::way::Way;
 use crate::terminal::spinner;
 
 const KEYS_A_CALL: usize = 250;
