@@ -68,6 +68,11 @@ impl Format {
         crate::sync_path(folder)
     }
 
+    /// Whether the folder has this format's own mark.
+    pub fn has_claimed(&self, folder: &Path) -> bool {
+        folder.join(self.mark()).exists()
+    }
+
     fn mark(&self) -> String {
         format!("{PREFIX}{}", self.version)
     }

@@ -68,8 +68,8 @@ pub struct Expiry {
     target: Target,
     /// In milliseconds since 1970. `None` if it was cancelled.
     at: Option<u64>,
-    /// Each of its fields, after the id of its queue.
-    fields: Vec<(Text, Text)>,
+    /// The names of its fields in the first queue.
+    fields: Vec<Text>,
 }
 
 /// The expiries of some slots.
@@ -84,14 +84,19 @@ impl Expiries {
             return;
         };
         let expiry = self.0.entry(job).or_insert(Expiry { job, target, at: None, fields: Vec::new() });
-        expiry.fields.push((queue.clone(), name.into()));
-        if *queue == queues(job.as_u128() as u16 % SLOTS.end)[0] {
+        if *queue == expiry.first_queue() {
+            expiry.fields.push(name.into());
             expiry.at = expiry.at.max(Some(at));
         }
     }
 }
 
 impl Expiry {
+    fn first_queue(&self) -> Text {
+        let [first, _] = queues(self.job.as_u128() as u16 % SLOTS.end);
+        first
+    }
+
     /// The id of the map of its key's dates.
     pub fn dates(&self) -> Text {
         format!("@{}", self.job.simple()).into()
@@ -102,18 +107,25 @@ impl Expiry {
         self.at = self.at.max(name.parse().ok().filter(|&at| at <= MAX_DATE));
     }
 
-    /// The writes that give the key its date and remove the expiry. They must be saved in one record.
+    /// The writes that give the key its date and remove the old dates. They must be saved in one record.
+    /// That leaves only fields of the second queue, which then mean nothing, and go with [`last_writes`].
     pub fn conversion(self, namespace: &str) -> impl Iterator<Item = Write> {
         let write = |family, op, id| Write { family, op, ids: [id].into() };
-        let (jobs, dates, Target { family, kind, id }) =
-            (Hidden::Jobs.family(namespace), self.dates(), self.target);
+        let (jobs, dates, queue, Target { family, kind, id }) =
+            (Hidden::Jobs.family(namespace), self.dates(), self.first_queue(), self.target);
         let date = self
             .at
             .map(|at| write(Family::new(namespace, &family, kind), Op::Expire(Time::from_millis(at)), id));
         let fields =
-            self.fields.into_iter().map(move |(queue, name)| write(jobs, Op::AssignField(name, None), queue));
+            self.fields.into_iter().map(move |name| write(jobs, Op::AssignField(name, None), queue.clone()));
         date.into_iter().chain(fields).chain([write(jobs, Op::Clear, dates)])
     }
+}
+
+/// The writes that empty these queues, once all their expiries have been converted.
+pub fn last_writes(namespace: &str, queues: &[Text]) -> Vec<Write> {
+    let family = Hidden::Jobs.family(namespace);
+    queues.iter().map(|queue| Write { family, op: Op::Clear, ids: [queue.clone()].into() }).collect()
 }
 
 #[cfg(test)]
@@ -134,7 +146,7 @@ mod tests {
         let writes = Vec::from_iter(expiry.conversion("app"));
         assert_eq!(
             writes.iter().filter(|it| matches!(it.op, Op::AssignField(_, None))).count(),
-            queued.concat().len()
+            queued[0].len()
         );
         if let Op::Expire(at) = writes[0].op { Some(at.as_millis()) } else { None }
     }

@@ -219,3 +219,35 @@ fn a_key_that_a_second_import_replaces_gets_no_date_from_the_first() {
     new.run("scale expiring --max 1");
     assert_eq!(client.call("read", json!("folded, past")).ok(), json!([7, [], 0, null, [], [], []]));
 }
+
+/// The reserve is more than any disk has, so the cluster takes only deletes.
+#[test]
+fn the_expiries_of_6e8331e6_are_converted_in_a_full_cluster() {
+    let (cluster, facts) = unpack("6e8331e6-waiting");
+    cluster.up("--disk-reserve-mb 1000000000");
+    let mut client = facts.client_of("expiring", &cluster);
+    assert_eq!(client.call("read", json!("folded, past")).ok(), json!([null, [], 0, null, [], [], []]));
+    assert_eq!(client.post("step", None, br#"{"id": "since", "n": 1}"#).unwrap().status, 507);
+}
+
+#[test]
+fn a_cluster_of_6e8331e6_is_not_taken_over_on_a_disk_with_no_room_for_its_expiries() {
+    let test =
+        "stored::waiting::a_cluster_of_6e8331e6_is_not_taken_over_on_a_disk_with_no_room_for_its_expiries";
+    if !has_namespace("--mount", test) {
+        return;
+    }
+    let (cluster, facts) = unpack("6e8331e6-waiting");
+    let folder = cluster.dir().join("nodes/storage-1");
+    let script = r#"mv "$0" "$0.old"; mkdir "$0"; mount -t tmpfs -o size=512m none "$0"; cp -a "$0.old/." "$0"
+                    cat /dev/zero > "$0/filler" || true"#;
+    succeeds(Command::new("sh").args(["-ec", script]).arg(&folder));
+    for command in ["upgrade", &format!("up --detach --port {}", cluster.ports.first)] {
+        assert!(cluster.refuses(command).contains("go on with the earlier version"));
+    }
+    fs::remove_file(folder.join("filler")).unwrap();
+    cluster.up("");
+    assert_dates_are_kept(&cluster, &facts);
+    cluster.run("down");
+    succeeds(Command::new("umount").arg("-l").arg(folder));
+}
