@@ -1,5 +1,6 @@
 //! The newest lines of each app's log. Agents keep what executors print, and gateways their lines on slow calls.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use hence_lattice::Text;
@@ -8,6 +9,21 @@ use crate::map::Map;
 use crate::message::admin::{LogLine, Reply};
 
 const BYTES_AN_APP: usize = 1 << 20;
+/// How many bytes and lines are kept of a long message's start, and of its end, where an error has its place.
+const HEAD: (usize, usize) = (3584, 90);
+const TAIL: (usize, usize) = (512, 10);
+
+/// Leaves out the middle of a long message, and says so.
+pub fn shorten(message: &str) -> Cow<'_, str> {
+    let head = &message[..message.floor_char_boundary(HEAD.0)];
+    let tail = &message[message.ceil_char_boundary(message.len().saturating_sub(TAIL.0))..];
+    let head = head.match_indices('\n').nth(HEAD.1 - 1).map_or(head, |(at, _)| &head[..=at]);
+    let tail = tail.rmatch_indices('\n').nth(TAIL.1 - 1).map_or(tail, |(at, _)| &tail[at + 1..]);
+    match message.len().saturating_sub(head.len() + tail.len()) {
+        0 => message.into(),
+        left_out => format!("{head} [{left_out} bytes left out] {tail}").into(),
+    }
+}
 
 #[derive(Default)]
 struct Log {

@@ -60,7 +60,7 @@ fn a_sweep_that_breaks_a_limit_is_divided_until_it_does_not() {
     // One sweep has all these keys, and to remove their entries takes more than a request may write.
     write(&mut client, ids.iter().map(|id| json!(["docs", "delete", id])).collect());
     ["a", "d", "byWord"].iter().for_each(|index| await_no_entry(&cluster, index));
-    assert!(!cluster.run("logs app").contains("error $sweep"));
+    assert!(!cluster.run("logs app").contains("$sweep: error"));
 }
 
 #[test]

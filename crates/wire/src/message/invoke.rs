@@ -121,9 +121,10 @@ impl std::fmt::Display for RequestId {
 }
 
 impl RequestId {
-    /// A line of the log, with the id of its request if that has one.
-    pub fn mark(name: Option<RequestId>, line: &str) -> String {
-        name.map_or_else(|| line.into(), |name| format!("{line} [request {name}]"))
+    /// A message for the log, [shortened](crate::logs::shorten). Each of its lines ends with its request's id, if that has one.
+    pub fn mark(name: Option<RequestId>, message: &str) -> String {
+        let id = name.map(|name| format!(" [request {name}]")).unwrap_or_default();
+        crate::logs::shorten(message).replace('\n', &format!("{id}\n")) + &id
     }
 }
 

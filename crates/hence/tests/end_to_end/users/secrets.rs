@@ -15,7 +15,7 @@ fn nothing_prints_a_secret_even_if_a_function_logs_or_throws_it() {
     assert!(printed.contains("[not shown") && !printed.contains("bad key"), "{printed}");
     printed += &eventually("the lines are logged", || {
         Some(cluster.run("logs club"))
-            .filter(|it| it.lines().any(|line| line.contains("error") && line.contains("leak: [not shown")))
+            .filter(|it| it.lines().any(|line| line.contains("leak: error: [not shown")))
     });
     assert!(!printed.contains("leaking") && !printed.contains("unexpected token"), "{printed}");
     assert_eq!(cluster.run("secret club"), "TOKEN");
@@ -117,7 +117,7 @@ fn no_error_and_no_job_of_a_request_that_has_read_a_secret_shows_its_words() {
     client.call("plan", json!({})).ok();
     printed += &eventually("the job has failed", || {
         Some(cluster.run("logs club --lines 50"))
-            .filter(|it| it.contains("RangeError") && it.contains("told: AppError"))
+            .filter(|it| it.contains("RangeError") && it.contains("told: info: AppError"))
     });
     assert!(!printed.contains("2retnuh"), "{printed}");
 }
