@@ -166,7 +166,7 @@ fn switch(app: &mut App, new: Deploy, allow_loss: &[Text], version: u64) -> Resu
             Some(_) if allow_loss.contains(name) => *retired.losses.entry(name.clone()).or_default() += 1,
             Some(lost) => {
                 losses.push(lost);
-                flags += &format!(" --allow-loss {name}");
+                flags += &format!(" {}", hence_wire::advice::option("allow-loss", name));
             }
         }
     }

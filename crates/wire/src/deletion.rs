@@ -127,8 +127,8 @@ impl Deletion {
 
     /// Tells an operator how to finish it.
     pub fn advice(&self, app: &str) -> String {
-        let option = self.family.as_ref().map(|family| format!(" --family {family}")).unwrap_or_default();
-        format!("`hence delete {app}{option} --yes` has not finished: run it again, unless it is running")
+        let command = crate::advice::delete(app, self.family.as_deref());
+        format!("`{command} --yes` has not finished: run it again, unless it is running")
     }
 }
 

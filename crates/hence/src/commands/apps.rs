@@ -14,7 +14,7 @@ use hence_wire::message::invoke::Bundle;
 use super::indexes;
 use crate::cluster::{Cluster, Tuning, app_named};
 use crate::terminal::{print, spinner, table};
-use hence_wire::index;
+use hence_wire::{advice, index};
 
 /// Deploys FOLDER/index.ts and what it imports, as the app named after the folder
 #[derive(clap::Args)]
@@ -67,19 +67,23 @@ pub fn named_after(folder: &Path, advice: &str) -> Result<String> {
     // A link's own name counts, but `..` has none.
     let path = if folder.file_name().is_some() { folder.to_owned() } else { folder.canonicalize()? };
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let fits_a_url = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter));
     ensure!(
-        fits_a_url && !name.is_empty() && !name.starts_with('-'),
+        is_an_apps_name(&name),
         "an app is named after its folder, and {name:?} is not letters and digits joined by - or _; {advice}"
     );
     Ok(name.into())
+}
+
+fn is_an_apps_name(name: &str) -> bool {
+    let fits_a_url = name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter));
+    fits_a_url && !name.starts_with('-') && !matches!(name, "" | "." | "..")
 }
 
 /// Why an app is deployed.
 pub enum Purpose {
     /// By `hence deploy`, which may lose the data of these families.
     Serving { allow_loss: Vec<Text> },
-    /// By `hence dev`, which warns of changes to modules' variables. A save is no consent to lose data: the edit may be half made,
+    /// By `hence dev`, which shows more of what functions print. A save is no consent to lose data: the edit may be half made,
     /// and the cluster a real one.
     Developing,
 }
@@ -117,8 +121,8 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
     report.extend(built.iter().map(|line| format!("\n{line}")));
     for name in hence_control::dropped_families(deployed) {
         report += &format!(
-            "\nIt no longer declares {name}, whose data stays until `hence delete {app} --family {}`",
-            if index::is_reserved(name) { format!("'{name}'") } else { name.to_string() }
+            "\nIt no longer declares {name}, whose data stays until `{}`",
+            advice::delete(app, Some(name))
         );
     }
     Ok(report)
@@ -143,6 +147,10 @@ impl Rollback {
         let (from, to) = (app.code, app.earlier.last().map(|deploy| deploy.code));
         let edit =
             Edit::Rollback { app: self.app.as_str().into(), from, allow_loss: self.consent.families() };
+        ensure!(
+            app.earlier.last().is_none_or(|it| !it.manifest.functions.is_empty()),
+            "there is no earlier deploy to go back to"
+        );
         let next = app.earlier.last().map_or(&app.manifest, |deploy| &deploy.manifest);
         let (map, built) = indexes::switch_code(cluster, &before, &self.app, next, edit)?;
         let now = app_named(&map, &self.app)?.code;
@@ -183,7 +191,7 @@ pub struct Scale {
     /// With 0, an idle app has none, and the next call starts one
     #[arg(long, value_name = "N")]
     min: Option<u32>,
-    /// With 0, calls are refused as retryable
+    /// With 0, calls are refused as retryable. A new app can be stopped like this before its first deploy
     #[arg(long, value_name = "N")]
     max: Option<u32>,
     /// How many seconds the last executor outlives the last call
@@ -195,7 +203,19 @@ impl Scale {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let Scale { app, min, max, idle_s } = self;
         let idle = idle_s.map(|seconds| Duration::from_secs(seconds.into()));
-        let was_stopped = cluster.status()?.map.apps.get(app.as_str()).is_some_and(|it| it.scale.max == 0);
+        let before = cluster.status()?.map.apps.get(app.as_str()).map(|it| it.scale);
+        if before.is_none() && max == Some(0) && min.is_none_or(|min| min == 0) {
+            ensure!(
+                is_an_apps_name(&app),
+                "there is no app {app:?}, and a name is letters and digits joined by - or _"
+            );
+            let empty = (Bundle::of(""), Manifest::default());
+            deploy(cluster, &app, empty, Purpose::Serving { allow_loss: Vec::new() })?;
+            eprintln!(
+                "There was no app {app}. It now exists with no functions, and stays stopped when you deploy it"
+            );
+        }
+        let was_stopped = before.is_some_and(|it| it.max == 0);
         let map = cluster.edit(Edit::Scale { app: app.as_str().into(), min, max, idle })?;
         let scale = app_named(&map, &app)?.scale;
         print(format!("{app} is to have {} to {} executors", scale.min, scale.max));

@@ -45,7 +45,10 @@ impl State {
             let families: BTreeMap<String, String> = serde_json::from_str(&json)?;
             let map = cluster.status()?.map;
             let dropped = hence_control::dropped_families(app_named(&map, &app)?).map(|name| {
-                (name.to_string(), format!("dropped, and kept until `hence delete {app} --family {name}`"))
+                (
+                    name.to_string(),
+                    format!("dropped, and kept until `{}`", hence_wire::advice::delete(&app, Some(name))),
+                )
             });
             table(&Vec::from_iter(families.into_iter().chain(dropped).map(|(name, kind)| vec![name, kind])));
         } else if !has_id {

@@ -58,6 +58,7 @@ mod lost_ledgers;
 mod machines;
 mod memos;
 mod migrations;
+mod moving;
 mod murmurline;
 mod new_folders;
 mod offline_export;

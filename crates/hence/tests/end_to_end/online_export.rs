@@ -156,5 +156,26 @@ fn an_export_with_raw_numbers_is_imported_with_all_their_digits() {
     let (cluster, _) = Cluster::serving();
     cluster.deploy(&cluster.write_app("raw", source)).call("put", json!({})).ok();
     cluster.run("export raw out");
-    succeeds(cluster.command("import raw").args(files_of_lines(&cluster.scratch.path().join("out"))));
+    cluster.deploy(&cluster.write_app("copy", source));
+    succeeds(cluster.command("import copy").args(files_of_lines(&cluster.scratch.path().join("out"))));
+    assert_eq!(cluster.run("state copy values a"), "[1e999,9007199254740993]");
+}
+
+#[test]
+fn the_export_of_a_stopped_app_waits_for_its_last_calls() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --request-limit-s 600 --history-s 700");
+    let executor = cluster.nodes("executor").remove(0);
+    executor.freeze();
+    cluster.run("scale contract --max 0");
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(std::time::Duration::from_secs(2));
+            executor.signal(libc::SIGCONT);
+        });
+        cluster.run("export contract out");
+        assert!(
+            !std::path::Path::new(&format!("/proc/{}", executor.pid.unwrap())).exists(),
+            "it has not waited"
+        );
+    });
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hence_causal::Time;
 use hence_store::Page;
 use hence_store::jsonl::Summary;
+use hence_wire::map::Role;
 use hence_wire::message::admin::Status;
 use hence_wire::message::replicate::{Part, Piece, Stretch};
 use hence_wire::message::survey::Selection;
@@ -16,9 +18,10 @@ use super::{Draft, Export, Written, finish_part, thread_count};
 use crate::cluster::Cluster;
 use crate::commands::ledger_logs;
 use crate::commands::scans::{self, status_after_all_writes};
-use crate::terminal::spinner;
+use crate::terminal::{spinner, wait};
 
 pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
+    await_last_calls(cluster, &export.app)?;
     scans::with_retries(|| {
         let status = status_after_all_writes(cluster)?;
         let (mut draft, _spinner) = (Draft::new(export, &status.map)?, spinner("Exporting"));
@@ -32,6 +35,19 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
             })
         })?;
         Ok((draft, summaries.iter().map(|it| it.keys).sum(), Vec::new()))
+    })
+}
+
+/// An app is stopped in order to be moved whole, so the calls that it was still running must end before the snapshot.
+fn await_last_calls(cluster: &Cluster, app: &str) -> Result<()> {
+    let began = Instant::now();
+    wait("Waiting for the app's last calls", Duration::MAX, || {
+        let Status { map, roles, executors, .. } = cluster.status()?;
+        let may_run = executors.iter().any(|it| it.app == app)
+            || roles.iter().any(|it| it.role == Role::Agent && !it.up);
+        let is_stopped = map.apps.get(app).is_some_and(|it| it.scale.max == 0);
+        Ok((is_stopped && may_run && began.elapsed() < map.settings.request_limit)
+            .then(|| "an executor may be at work".into()))
     })
 }
 

@@ -11,7 +11,8 @@ mod secrets;
 
 use std::fs::File;
 
-use issuer::{SigningKey, key_set};
+use issuer::SigningKey;
+pub use issuer::key_set;
 use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, succeeds};
