@@ -10,4 +10,4 @@
 
 **The test.** `a_restore_builds_an_index_that_was_unbuilt_at_its_date`.
 
-**The cost.** The command returns only after those builds, though the cluster serves meanwhile, and in the foreground it heeds Ctrl-C only after them. An import that is then run again builds them a second time.
+**The cost.** The command returns only after those builds, though the cluster serves meanwhile. In the foreground it at first heeded Ctrl-C only after them, as did `hence dev`. Both now build on a thread that they can leave: `a_restore_heeds_an_interrupt_while_it_builds_an_index`. An import that is then run again builds them a second time.

@@ -213,10 +213,18 @@ pub struct Limits {
     pub result_bytes: usize,
     /// The CPU time of one step.
     pub slice: Option<Duration>,
+    /// Whether code that `hence dev` deployed may show what it logs after reading a secret. Such code outlives that command.
+    pub is_dev_running: fn() -> bool,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { cpu: Duration::from_secs(1), memory_bytes: 128 << 20, result_bytes: 4 << 20, slice: None }
+        Limits {
+            cpu: Duration::from_secs(1),
+            memory_bytes: 128 << 20,
+            result_bytes: 4 << 20,
+            slice: None,
+            is_dev_running: || true,
+        }
     }
 }

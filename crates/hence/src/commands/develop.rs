@@ -7,13 +7,15 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use hence_wire::message::admin::Declined;
 use hence_wire::message::invoke::Bundle;
+use itertools::Itertools;
 
 use super::apps::{Purpose, app_in, deploy, named_after};
+use super::indexes::CodeIsLive;
 use super::logs::Tail;
 use super::up::{Up, down};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, DevLock};
 use crate::local::Local;
-use crate::terminal::{catch_interrupts, interrupted, print, shell_word};
+use crate::terminal::{catch_interrupts, interrupted, print, shell_word, unless_interrupted};
 
 /// Between tries of a deploy that the cluster could not take.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -72,7 +74,7 @@ impl New {
 
 /// Deploys an app at every save and shows what it prints, on a cluster that it starts if need be
 ///
-/// It warns when a function changes a module's variable, which no later call will see.
+/// While it runs, it also shows the text that a request logs after it has read a secret.
 #[derive(clap::Args)]
 pub struct Dev {
     #[arg(default_value = ".")]
@@ -103,7 +105,9 @@ impl Dev {
         let (mut was_running, mut last_report) = (true, String::new());
         let mut failed_at: Option<Instant> = None;
         tail.more(cluster);
+        let mut lock = None;
         while !interrupted() {
+            lock = lock.or_else(|| DevLock::of(cluster, app).take());
             let is_running = may_be_running(cluster);
             if was_running && !is_running {
                 print("The cluster has stopped. Start it with `hence up`, or run this command again.");
@@ -116,9 +120,12 @@ impl Dev {
                 (deployed, failed_at) = (sources, None);
                 let outcome = super::bundle::bundle(&self.folder).and_then(|code| {
                     imported = files_of(&code.0, &self.folder);
-                    deploy(cluster, app, code, Purpose::Developing).inspect_err(|error| {
+                    let (cluster, app) = (Cluster::open(&cluster.dir)?, app.to_owned());
+                    let deployed =
+                        unless_interrupted(move || deploy(&cluster, &app, code, Purpose::Developing));
+                    deployed.unwrap_or(Ok(String::new())).inspect_err(|error| {
                         let is_refused = matches!(error.downcast_ref(), Some(Declined::Invalid(_)));
-                        failed_at = (!is_refused).then(Instant::now);
+                        failed_at = (!is_refused && !error.is::<CodeIsLive>()).then(Instant::now);
                     })
                 });
                 match outcome {
@@ -127,6 +134,9 @@ impl Dev {
                         let is_new = |line: &&str| !last_report.lines().skip(1).any(|note| note == *line);
                         report.lines().filter(is_new).for_each(print);
                         last_report = report;
+                    }
+                    Err(error) if error.is::<CodeIsLive>() => {
+                        print(format!("Deployed {app}, but {}", error.chain().skip(1).join(": ")))
                     }
                     Err(error) if is_saved || failed_at.is_none() => {
                         print(format!("Not deployed: {error:#}"))

@@ -23,7 +23,7 @@ use super::rebuilt::{Rebuilt, Scratch};
 use super::up::Up;
 use crate::cluster::{Cluster, RESTORE_NOTE, write_file};
 use crate::local::{Local, take_turn};
-use crate::terminal::{print, wait};
+use crate::terminal::{interrupted, print, wait};
 
 const REGISTRY_TIMEOUT: Duration = Duration::from_secs(30);
 const ONLY_ON_MANY_MACHINES: &str = "--part needs a folder that `hence init --for-restore` has made";
@@ -65,7 +65,12 @@ impl Restore {
         if cluster.description.local.is_some() {
             return self.up.run_with(
                 dir,
-                |cluster, started| fill(cluster, plan, rows, || started.check()),
+                |cluster, started| {
+                    fill(cluster, plan, rows, || {
+                        ensure!(!interrupted(), "interrupted");
+                        started.check()
+                    })
+                },
                 build_indexes,
             );
         }

@@ -358,3 +358,62 @@ fn a_deploy_works_from_a_parent_that_ignores_its_children() {
     succeeds(&mut command);
     assert_eq!(cluster.run("call app one"), "1");
 }
+
+#[test]
+fn dev_says_that_code_whose_index_is_not_built_is_deployed_and_leaves_a_rollback_alone() {
+    let cluster = Cluster::unstarted();
+    let save = |version: u32, more: &str| {
+        let source = format!(
+            "import {{ index, mutation, query, register }} from 'hence';
+            const posts = register<any>('posts'); {more}
+            export const put = mutation({{ barrier: true }}, (ctx) => posts.put(ctx, 'old', {{}}));
+            export const version = query(() => {version});"
+        );
+        std::fs::rename(
+            cluster.write_app("draft", &source).join("index.ts"),
+            cluster.scratch.path().join("app/index.ts"),
+        )
+        .unwrap();
+    };
+    cluster.write_app("app", "");
+    save(1, "");
+    let log = cluster.scratch.path().join("dev.log");
+    let mut dev =
+        Foreground::start(&mut cluster.command(&format!("dev app --port {}", cluster.ports.first)), &log);
+    let shows =
+        |text: &str| eventually(text, || std::fs::read_to_string(&log).ok().filter(|it| it.contains(text)));
+    shows("Deployed app");
+    cluster.run("call app put");
+    save(2, "index('byTag', posts, (post) => post.tags.map((tag: string) => ({ in: tag })));");
+    let said = shows("the index byTag is not built");
+    assert!(said.contains("Deployed app, but") && !said.contains("Not deployed"), "{said}");
+    cluster.run_until_it_succeeds("rollback app");
+    // It used to try again after a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(cluster.run("call app version"), "1");
+    dev.interrupt();
+}
+
+#[test]
+fn the_commands_that_delete_dropped_families_can_be_pasted() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3 --serving 1");
+    let source = |more: &str| {
+        format!(
+            "import {{ index, query, register }} from 'hence';
+            const kept = register('kept'); {more}
+            export const get = query((ctx) => kept.get(ctx, 'a'));"
+        )
+    };
+    cluster.deploy(
+        &cluster.write_app("app", &source(r#"index("all", kept, () => []); register("-it's $HOME");"#)),
+    );
+    let deployed = succeeds(cluster.command("deploy").arg(cluster.write_app("app", &source(""))));
+    let commands = |text: &str| Vec::from_iter(text.split('`').skip(1).step_by(2).map(String::from));
+    let printed = commands(&cluster.run("state app"));
+    assert_eq!(printed, commands(&deployed));
+    let script = format!(r#"hence() {{ printf '%s\n' "$*"; }}; {}"#, printed.join("; "));
+    let words = succeeds(std::process::Command::new("sh").args(["-c", &script]));
+    let options = [" $index/all/entries", " $index/all/records", "=-it's $HOME"];
+    assert_eq!(Vec::from_iter(words.lines()), options.map(|it| format!("delete app --family{it}")));
+}

@@ -207,6 +207,28 @@ fn a_restore_builds_an_index_that_was_unbuilt_at_its_date() {
 }
 
 #[test]
+fn a_restore_heeds_an_interrupt_while_it_builds_an_index() {
+    let (old, _) = serving(&unindexed());
+    succeeds(
+        old.command("import app").arg(lines(&old, [json!({ "family": "posts", "id": "bad", "value": {} })])),
+    );
+    old.back_up();
+    fails(old.command("deploy").arg(old.write_app("app", APP)));
+    old.wait_until_backed_up();
+    old.run("down");
+    let (new, silent) = (Cluster::unstarted(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    silent.set_nonblocking(true).unwrap();
+    let mut command = new.command(&format!("restore --storage 3 --port {}", new.ports.first));
+    command.arg(old.backup_folder()).env("HENCE_GATEWAY", format!("http://{}", silent.local_addr().unwrap()));
+    let log = new.scratch.path().join("restore.log");
+    let mut restore = crate::machines::Foreground::start(&mut command, &log);
+    let _call = eventually("the build makes a call", || silent.accept().ok());
+    restore.interrupt();
+    let said = std::fs::read_to_string(log).unwrap();
+    assert!(!said.contains("Serving at") && new.status().nodes.iter().all(|node| !node.up), "{said}");
+}
+
+#[test]
 fn live_queries_follow_an_index_and_an_expired_record_leaves_it() {
     let (cluster, mut client) = serving(APP);
     let waiting = Waiting::begin(&client, "tagged", json!({ "tag": "a" }));

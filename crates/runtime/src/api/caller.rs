@@ -26,7 +26,7 @@ pub(super) fn secret(engine: &Engine, context: Ref, name: Ref) -> Attempt<Js> {
     let (call, name) = (context::receiver(engine, context)?, check::name(vm, "a secret's name", name)?);
     match engine.with_host(|host| Ok(host.secrets(call).and_then(|all| all.get(&*name).cloned())))? {
         Some(secret) => {
-            if !engine.app.bundle.is_for_dev {
+            if !(engine.app.bundle.is_for_dev && (engine.app.limits.is_dev_running)()) {
                 engine.with_host(|host| {
                     host.note_secret(call);
                     Ok(())

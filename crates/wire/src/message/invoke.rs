@@ -373,9 +373,7 @@ pub struct Bundle {
     /// What the top level declared when it was bundled. Deploys are checked against that, so every later run is
     /// held to it. Without one, each executor goes by its own first run.
     pub manifest: Option<Manifest>,
-    // Off by default, as it searches the app's variables after each call. It shows a mistake that would pass in silence,
-    // so `hence dev` turns it on. Its cost was not measured. See journal/isolating-calls.md.
-    /// Whether a call's changes to the top level are logged.
+    /// Whether `hence dev` deployed it. While that runs, requests that have read a secret show the text that they log.
     #[serde(rename = "checks_memos")]
     pub is_for_dev: bool,
 }

@@ -17,8 +17,13 @@ use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 use super::{Cluster, Node};
 
 /// No limit that goes by a real clock may be reached, or a seed would not replay.
-pub const LIMITS: Limits =
-    Limits { cpu: Duration::MAX, memory_bytes: 128 << 20, result_bytes: 4 << 20, slice: None };
+pub const LIMITS: Limits = Limits {
+    cpu: Duration::MAX,
+    memory_bytes: 128 << 20,
+    result_bytes: 4 << 20,
+    slice: None,
+    is_dev_running: || true,
+};
 
 pub const DRAINED: &str = "it has finished its requests";
 

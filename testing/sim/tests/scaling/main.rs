@@ -76,8 +76,13 @@ const TRICKLE: usize = 4;
 
 const APP: &str = "app";
 const BEARER: &str = "a key";
-const LIMITS: hence_runtime::Limits =
-    hence_runtime::Limits { cpu: Duration::MAX, memory_bytes: 128 << 20, result_bytes: 4 << 20, slice: None };
+const LIMITS: hence_runtime::Limits = hence_runtime::Limits {
+    cpu: Duration::MAX,
+    memory_bytes: 128 << 20,
+    result_bytes: 4 << 20,
+    slice: None,
+    is_dev_running: || true,
+};
 
 /// A fleet, and what it is up against.
 #[derive(Clone, Copy)]

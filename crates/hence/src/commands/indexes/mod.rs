@@ -201,6 +201,11 @@ pub fn build(cluster: &Cluster, app: &str) -> Result<Vec<String>> {
     failure.map_or(Ok(report), Err)
 }
 
+/// The context of an error that came after a deploy or a rollback had taken effect.
+#[derive(Debug, thiserror::Error)]
+#[error("the code is live")]
+pub struct CodeIsLive;
+
 /// Makes an `edit` that gives the app the `next` code, and builds that code's indexes.
 pub fn switch_code(
     cluster: &Cluster,
@@ -226,8 +231,7 @@ pub fn switch_code(
             going.close(coming).and_then(|()| cluster.edit(edit)).inspect_err(|_| _ = going.undo(&built))?
         }
     };
-    let built =
-        if next.indexes.is_empty() { Vec::new() } else { build(cluster, app).context("the code is live")? };
+    let built = if next.indexes.is_empty() { Vec::new() } else { build(cluster, app).context(CodeIsLive)? };
     Ok((map, built))
 }
 

@@ -1,6 +1,7 @@
 use super::*;
 use crate::formats::contents;
 use crate::harness::eventually;
+use crate::machines::Foreground;
 use crate::restores::{FIRST, SECOND};
 
 #[test]
@@ -139,4 +140,15 @@ fn a_failed_job_that_may_hold_a_secret_is_listed_without_its_arguments_and_data(
         Some(cluster.run("jobs late --failed --json")).filter(|it| it.contains("refuse"))
     });
     assert!(listed.contains("AppError: [not shown") && !listed.contains("2retnuh"), "{listed}");
+}
+
+#[test]
+fn code_that_dev_deployed_shows_a_secret_readers_text_only_while_dev_runs() {
+    let (cluster, mut key) = club();
+    set_secret(&cluster, "TOKEN", "hunter2");
+    let dev = Foreground::start(&mut cluster.command("dev club"), &cluster.scratch.path().join("dev.log"));
+    let mut leak = || key.call("leak", json!({ "name": "TOKEN" })).thrown().to_owned();
+    eventually("the text shows", || leak().contains("bad key").then_some(()));
+    drop(dev);
+    assert!(leak().contains("[not shown"));
 }
