@@ -13,5 +13,5 @@
 **A second independent test** found more hiding places, which the walk now takes: setters, computed names of globals, read-only additions, properties of built-in functions, symbols of one description, and -0.
 It also found that executors of 424dc34a refused the puts of an index with the new hash, if its top level used chance. So a deploy gives the old hash until the upgrade is finalised.
 
-**What stays.** A third test found nine forms that still build nothing. They include `super` in a method that is taken off its object, a global under a symbol, and a built-in's property under a computed name.
-So do whether a property is enumerable or an object frozen, and `Symbol.for("a")` in place of `Symbol("a")`. No fix has been tried. `known_issue_a_constant_under_a_computed_name…` in `crates/runtime/tests/indexes.rs` shows one.
+**A third test** found nine more forms, such as `super` in a method that is taken off its object, a global under a symbol, and whether an object is frozen.
+So that second walk was replaced by [one that fails closed](../what-an-index-can-read.md). Its tests are in `crates/bundler/tests/indexes.rs`.

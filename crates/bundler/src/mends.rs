@@ -1,4 +1,5 @@
-//! Gives fresh random numbers to the packages that would take them from a generator or a counter at their top level.
+//! Gives fresh random numbers to the packages that would take them from a generator or a counter at their top level,
+//! and keeps chance out of that top level.
 //!
 //! A mend applies to a file only if all its places are found. Any other version is left as it is, so its calls are refused.
 
@@ -33,6 +34,12 @@ const MENDS: &[(&str, &[(&str, &str)])] = &[
         "node_modules/lunr/",
         &[("this.id = lunr.TokenSet._nextId", "this.id = Math.random()"), ("lunr.TokenSet._nextId += 1", "")],
     ),
+    // It would time the calls of two helpers, so as to skip them when they are frequent.
+    ("node_modules/lodash", &[("function shortOut(func) {", "function shortOut(func) { return func;")]),
+    (
+        "node_modules/lodash/",
+        &[("(n){var t=0,r=0;return function(){var e=", "(n){return n;var t=0,r=0;return function(){var e=")],
+    ),
     // Versions 7, and then 5 and 6. All 64 bits after an id's time become random.
     (
         "node_modules/bson/",
@@ -49,6 +56,12 @@ const MENDS: &[(&str, &[(&str, &str)])] = &[
             ("if (PROCESS_UNIQUE === null) {", "let PROCESS_UNIQUE; {"),
         ],
     ),
+    // Nothing reads the counter now, and an index's function may not reach a random number.
+    ("node_modules/bson/", &[("this.index = Math.floor(Math.random() * 0x1000000)", "this.index = 0")]),
+    (
+        "node_modules/bson/",
+        &[("ObjectId.index = Math.floor(Math.random() * 0xffffff)", "ObjectId.index = 0")],
+    ),
 ];
 
 const RANDOM_INDEX: &str = "Math.floor(Math.random() * 0x1000000)";
@@ -57,6 +70,6 @@ pub fn mend<'a>(name: &str, text: &'a str) -> Cow<'a, str> {
     let fits = |(folder, places): &&(&str, &[(&str, &str)])| {
         name.contains(folder) && places.iter().all(|(old, _)| text.contains(old))
     };
-    let places = MENDS.iter().find(fits).map_or(&[][..], |(_, places)| places);
-    places.iter().fold(text.into(), |text, (old, new)| text.replace(old, new).into())
+    let places = MENDS.iter().filter(fits).flat_map(|(_, places)| *places);
+    places.fold(text.into(), |text, (old, new)| text.replace(old, new).into())
 }

@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn a_build_that_overtakes_a_closing_keeps_other_code_and_imports_out() {
-        let index = Index { family: "posts".into(), definition: 1 };
+        let index = Index { family: "posts".into(), definition: 1, reach: Default::default() };
         let families = [("posts".into(), Declaration::of(hence_lattice::Kind::Register))].into();
         let manifest =
             Manifest { families, indexes: [("byTag".into(), index.clone())].into(), ..Manifest::default() };

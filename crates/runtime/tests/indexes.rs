@@ -57,17 +57,3 @@ fn an_engine_whose_top_level_gives_an_index_another_constant_refuses_its_puts() 
     assert!(answer.contains("random number of the top level"), "{answer}");
     assert!(app.host.values.is_empty());
 }
-
-#[test]
-#[should_panic(expected = "the index counts as unchanged")]
-fn known_issue_a_constant_under_a_computed_name_of_a_built_in_hides_from_a_deploy() {
-    let [first, second] = [1, 2].map(|rate| {
-        let app = App::new(&format!(
-            "import {{ index }} from 'hence';
-             Math.rate_a = {rate};
-             index('all', registers, (zone) => [{{ in: '', by: Math['rate_' + zone] }}]);"
-        ));
-        app.runtime.manifest().indexes.clone()
-    });
-    assert!(first != second, "the index counts as unchanged");
-}

@@ -27,6 +27,7 @@ use std::collections::BTreeMap;
 use hence_lattice::{Family, Key, Kind, Text};
 use serde::{Deserialize, Serialize};
 
+use crate::level::Since;
 use crate::map::Manifest;
 
 /// The mutations that an app with indexes is given.
@@ -43,8 +44,17 @@ pub const MARKS: &str = "$index";
 pub struct Index {
     /// The register or map whose records it lists.
     pub family: Text,
-    /// A hash of that family's name and kind, of the index's function, and of all that the function can reach.
+    /// A hash of that family's name and kind, of the index's function, and of what its closures and properties lead to.
     pub definition: u64,
+    /// Stands for all that the function can read. A deploy keeps the live one if it finds no difference, and otherwise gives a hash.
+    #[serde(default)]
+    pub reach: Since<2, u64>,
+}
+
+impl Index {
+    fn identity(&self) -> u64 {
+        self.definition ^ self.reach.0
+    }
 }
 
 /// What commands may do with an index. Each number is a value for its mark.
@@ -101,7 +111,7 @@ pub fn is_reserved(name: &str) -> bool {
 
 /// The id of an index's mark. Another definition has another.
 pub fn mark_id(name: &str, index: &Index) -> Text {
-    format!("{name}/{:016x}", index.definition).into()
+    format!("{name}/{:016x}", index.identity()).into()
 }
 
 pub fn mark(namespace: &str, name: &str, index: &Index) -> Key {
@@ -112,7 +122,7 @@ impl Manifest {
     /// Stands for all its indexes. It is zero if there are none.
     pub fn index_digest(&self) -> u64 {
         let hash = |(name, index): (&Text, &Index)| {
-            xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), index.definition)
+            xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), index.identity())
         };
         self.indexes.iter().map(hash).fold(0, u64::wrapping_add)
     }

@@ -47,3 +47,18 @@ fn no_call_sees_what_another_left_in_a_package() {
         }
     }
 }
+
+#[test]
+fn an_index_may_use_the_whole_of_lodash() {
+    let folder = tempfile::tempdir_in(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/packages")).unwrap();
+    let index = |other_code: &str| {
+        let source = format!(
+            "import {{ index, query, register }} from 'hence'; import _ from 'lodash'; import fp from 'lodash/fp.js';
+            index('all', register('posts'), (tags) => _.uniq(fp.map(fp.toLower)(tags)).map((tag) => ({{ in: tag }})));
+            export const one = query(() => {other_code});"
+        );
+        std::fs::write(folder.path().join("index.js"), source).unwrap();
+        hence_bundler::bundle(folder.path()).unwrap().1.indexes
+    };
+    assert_eq!(index("1"), index("2"));
+}

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hence_lattice::Text;
-use hence_wire::level::{self, Level};
 use hence_wire::map::{CodeId, Manifest};
 use hence_wire::message::admin::{Declined, Edit};
 use hence_wire::message::invoke::Bundle;
@@ -45,12 +44,7 @@ impl Deploy {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
         let (app, purpose) =
             (app_in(&self.folder)?, Purpose::Serving { allow_loss: self.consent.families() });
-        let mut code = super::bundle::bundle(&self.folder)?;
-        // At level 1 an index has another definition, and the level was not known until now.
-        if !code.1.indexes.is_empty() && cluster.controllers_map()?.level == Level(1) {
-            level::reach(Level(1));
-            code = super::bundle::bundle(&self.folder)?;
-        }
+        let code = super::bundle::bundle(&self.folder)?;
         deploy(cluster, &app, code, purpose).map(print)
     }
 }
@@ -98,6 +92,7 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
             .map_err(anyhow::Error::msg)?;
     }
     manifest.namespace = before.deletions.namespace_for(app);
+    indexes::keep_unchanged(cluster, &before, app, &mut manifest);
     bundle.manifest = Some(manifest.clone());
     bundle.is_for_dev = matches!(purpose, Purpose::Developing);
     let allow_loss = match purpose {

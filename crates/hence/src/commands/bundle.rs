@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Result, anyhow, bail};
-use hence_wire::level::{self, Level};
 use hence_wire::map::Manifest;
 use hence_wire::message::invoke;
 
@@ -19,14 +18,10 @@ type Code = (invoke::Bundle, Manifest);
 #[command(hide = true)]
 pub struct Bundle {
     folder: PathBuf,
-    /// The cluster's, if that is known
-    #[arg(long)]
-    level: Option<u8>,
 }
 
 impl Bundle {
     pub fn run(self) -> Result<()> {
-        self.level.map(Level).into_iter().for_each(level::reach);
         let outcome = hence_bundler::bundle(&self.folder).map_err(|error| error.to_string());
         print(serde_json::to_string(&outcome)?);
         Ok(())
@@ -35,8 +30,7 @@ impl Bundle {
 
 pub fn bundle(folder: &Path) -> Result<Code> {
     let mut command = Command::new("/proc/self/exe");
-    command.arg0("hence").arg("bundle").args(level::reached().map(|it| format!("--level={}", it.0)));
-    command.arg("--").arg(folder).stdout(Stdio::piped()).stderr(Stdio::null());
+    command.arg0("hence").arg("bundle").arg("--").arg(folder).stdout(Stdio::piped()).stderr(Stdio::null());
     if let Ok(mut child) = command.spawn() {
         let output = BufReader::new(child.stdout.take().expect("it is piped"));
         // There is no status if `SIGCHLD` is ignored.

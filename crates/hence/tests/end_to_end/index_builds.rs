@@ -212,21 +212,3 @@ fn a_deploy_that_only_the_controllers_refuse_leaves_the_live_index_built() {
     cluster.run("down");
     succeeds(Command::new("umount").arg("-l").arg(&registry));
 }
-
-#[test]
-fn at_level_1_an_index_has_the_definition_that_the_release_before_computes() {
-    let cluster = Cluster::unstarted();
-    let source = r#"import { index, query, register } from "hence";
-        const least = new Number(4);
-        index("all", register("posts"), () => [{ in: `${least}` }]);
-        export const one = query(() => 1);"#;
-    let definition = |level: &str, least: &str| {
-        let folder = cluster.write_app("app", &source.replace('4', least));
-        let code = succeeds(crate::harness::hence().args(["bundle", "--level", level]).arg(folder));
-        serde_json::from_str::<serde_json::Value>(&code).unwrap()["Ok"][1]["indexes"]["all"]["definition"]
-            .as_u64()
-            .unwrap()
-    };
-    assert_eq!(definition("1", "3"), definition("1", "4"));
-    assert_ne!(definition("2", "3"), definition("2", "4"));
-}

@@ -124,7 +124,11 @@ fn only_code_with_the_maps_indexes_writes_to_an_indexed_family_or_to_an_index() 
     let mut script = Script::new(3, Tuning::default());
     let manifest = Manifest {
         families: [("posts".into(), Declaration::of(Kind::Register))].into(),
-        indexes: [("byTag".into(), Index { family: "posts".into(), definition: 1 })].into(),
+        indexes: [(
+            "byTag".into(),
+            Index { family: "posts".into(), definition: 1, reach: Default::default() },
+        )]
+        .into(),
         ..Manifest::default()
     };
     let (own, deploy) = (manifest.index_digest(), Deploy { code: CodeId(1), code_bytes: 0, manifest });

@@ -4,6 +4,7 @@ mod build;
 pub mod imports;
 pub mod moved_streams;
 pub mod resume;
+mod unchanged;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use super::state::look_up;
 use crate::cluster::{Cluster, app_named, in_parallel};
 use crate::terminal::{print, table};
 use build::Build;
+pub use unchanged::keep_unchanged;
 
 const CLOSINGS_AT_ONCE: usize = 32;
 

@@ -5,6 +5,7 @@ mod definition;
 mod entries;
 mod order;
 mod page;
+mod reach;
 mod reads;
 mod upkeep;
 
@@ -26,6 +27,7 @@ pub(super) use definition::add_to;
 pub use definition::compare_with_deploy;
 pub use entries::StreamEntry;
 use entries::{Entry, Record};
+pub use reach::{Reach, indexes_with_functions, reach};
 
 const MAX_INDEXES_A_FAMILY: usize = 32;
 const MAX_NAME_BYTES: usize = 200;
