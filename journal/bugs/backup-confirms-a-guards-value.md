@@ -12,15 +12,14 @@
 
 **What it cost.** Nothing.
 
-**What is left,** as `known_issue_a_receipt_confirms_a_guess_at_a_guards_value…` shows in one form:
+**Moves.** A computed guard, or a route's, is also saved as a forwarding address, which was the same plain hash. From level 2 on that is masked with a hash of the idempotency key.
+A request with no key has no retry that could reach a restored cluster, so a backup leaves its address out.
+The tests are `a_saved_move_hides_its_guard…` and `a_backup_has_no_guard_that_a_request_with_no_key…`. It costs a hash for each move.
 
-| Where | Why it stays |
-|---|---|
-| A receipt's name, if its key can be guessed too | A restored cluster must find it with no secret. It could be named by the key alone there, which needs new names for all guarded calls |
-| The move that a computed guard or a route saves | It could be masked by a random key, at a new level. That was not built |
-| The choice of ledger, which rules out all but one wrong guess in so many ledgers | A retry must reach the same ledger after a restore |
-
-A secret in the guard's hash would end all three. But a restored cluster would then need it to give any guarded retry its outcome, so it would be in the backup.
+**No fix is possible if the key can be guessed too.** A restore needs only the backup, and the restored cluster must treat a retry otherwise than the same key under another value of the guard.
+So whoever has the backup can restore it, and try guesses there. `known_issue_a_receipt_confirms_a_guess_at_a_guards_value…` shows that.
+For the same reason a retry must reach the same ledger, so the choice of ledger rules out all but one wrong guess in so many ledgers.
+A job that waits under a computed guard has that hash beside its arguments, which the backup shows anyway.
 
 Two neighbouring complaints have no fix. A backup that an earlier release wrote keeps what it has until it expires. And a function that returns a password has put it in its
 result, which every retry must get, after a restore too.

@@ -8,7 +8,7 @@ use hence_causal::rules;
 use hence_lattice::{Family, Op, Write};
 use hence_wire::Moment;
 use hence_wire::failure::Failure;
-use hence_wire::level::Since;
+use hence_wire::level::{self, Level, Since};
 use hence_wire::message::append::{Attempt, CodeOfRun, Commit, FunctionOfRun, Purpose};
 use hence_wire::message::invoke::{IdempotencyKey, Outcome, Refusal};
 
@@ -47,6 +47,9 @@ pub fn of_run(
         attempt.outcome = route.first_outcome(attempt.outcome);
     } else if let Some(route) = RouteClaim::of(job) {
         route.set_apart(programs.namespace(job.scope.code), &mut attempt);
+    }
+    if let Some(key) = job.clients_key().filter(|_| level::reached() >= Some(Level(2))) {
+        attempt.outcome = Failure::mask(attempt.outcome, key);
     }
     Some(attempt)
 }
@@ -112,7 +115,7 @@ pub fn in_place_of(attempt: &Attempt, purpose: Purpose) -> Attempt {
 /// under the guard that the move leads to.
 pub fn question_after_move(job: &mut Job, refusal: Refusal, programs: &Programs) -> Option<Attempt> {
     let refused = job.submission()?.attempt.clone();
-    let Failure::Moved(guard) = Failure::of(&refused.outcome)? else { return None };
+    let guard = job.destination(&refused.outcome)?;
     job.follow_move(guard, &refused.outcome);
     job.run.terms.refusal_of_move = Some(refusal);
     let RootKind::Request { key: Some(key), .. } = &job.root.kind else { return None };

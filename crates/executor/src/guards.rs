@@ -25,12 +25,12 @@
 use hence_causal::rules;
 use hence_wire::failure::Failure;
 use hence_wire::map::{COMPUTED_GUARD, Manifest};
-use hence_wire::message::invoke::Outcome;
+use hence_wire::message::invoke::{IdempotencyKey, Outcome};
 
 use crate::call::CallId;
 use crate::claim;
 use crate::guard_state::FirstGuard;
-use crate::job::Job;
+use crate::job::{Job, RootKind};
 use crate::route_claim::{NO_GUARD, RouteClaim};
 use crate::work::Work;
 
@@ -108,6 +108,19 @@ impl Job {
             own.values = own.values.saturating_add(1);
         }
         if own.values > MAX_VALUES { Outcome::Threw(UNSETTLED.into()) } else { Failure::Moved(guard).into() }
+    }
+
+    /// Its idempotency key, if its client gave one.
+    pub(crate) fn clients_key(&self) -> Option<&str> {
+        match &self.root.kind {
+            RootKind::Request { key: Some(IdempotencyKey::Client { key, .. }), .. } => Some(key),
+            _ => None,
+        }
+    }
+
+    /// The guard that one of its saved outcomes names, if that is a move.
+    pub(crate) fn destination(&self, outcome: &Outcome) -> Option<u128> {
+        Failure::destination(outcome, self.clients_key().unwrap_or_default())
     }
 
     /// Takes the guard that an outcome names.

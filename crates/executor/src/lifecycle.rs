@@ -419,7 +419,7 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
-        if let Some(Failure::Moved(guard)) = Failure::of(&outcome) {
+        if let Some(guard) = job.destination(&outcome) {
             job.follow_move(guard, &outcome);
             job.moves.give_way(is_own, io.now());
             return self.restart(id, Cause::Moved, &token, io);

@@ -196,8 +196,8 @@ impl<'a> RouteClaim<'a> {
 
     /// Whether a first receipt with this outcome leads to where level 1 has its own.
     pub fn leads_to_level_1(&self, outcome: &Outcome) -> bool {
-        let there = Failure::Moved(self.job.scope.guard.unwrap_or(NO_GUARD));
-        self.sent.at_level_1.is_none() && Failure::of(outcome) == Some(there)
+        let there = self.job.scope.guard.unwrap_or(NO_GUARD);
+        self.sent.at_level_1.is_none() && self.job.destination(outcome) == Some(there)
     }
 
     /// Its first move, unless its function must run to compute that.
@@ -215,8 +215,8 @@ impl<'a> RouteClaim<'a> {
 
     /// A first receipt's outcome as it is saved. A move also says whose the later receipts are.
     pub fn first_outcome(&self, outcome: Outcome) -> Outcome {
-        match Failure::of(&outcome) {
-            Some(Failure::Moved(guard)) if self.runs_as_stranger() => Failure::strangers_move(guard),
+        match self.job.destination(&outcome) {
+            Some(guard) if self.runs_as_stranger() => Failure::strangers_move(guard),
             _ => outcome,
         }
     }

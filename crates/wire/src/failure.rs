@@ -7,6 +7,8 @@ use crate::message::invoke::Outcome;
 
 const MARK: char = '\0';
 const AMONG_STRANGERS: &str = " among strangers";
+/// Follows a move's guard, from level 2 on, if that has been mixed with a hash of the idempotency key.
+const MASKED: &str = " masked";
 
 /// Why a function's writes were not applied.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -14,6 +16,7 @@ pub enum Failure<'a> {
     /// `data` is the JSON of an `AppError`, which any client may see. The message is for the app's developers.
     Error { message: &'a str, data: Option<&'a str> },
     /// The request needs this guard, under which its real outcome is saved. No client sees this one.
+    /// Once saved it may be [masked](Failure::mask).
     Moved(u128),
 }
 
@@ -28,7 +31,12 @@ impl<'a> Failure<'a> {
 
     pub fn read(text: &'a str) -> Failure<'a> {
         let marked = text.strip_prefix(MARK).and_then(|rest| match rest.split_once(MARK)? {
-            ("", guard) => guard.trim_end_matches(AMONG_STRANGERS).parse().ok().map(Failure::Moved),
+            ("", guard) => guard
+                .trim_end_matches(AMONG_STRANGERS)
+                .trim_end_matches(MASKED)
+                .parse()
+                .ok()
+                .map(Failure::Moved),
             (data, message) => Some(Failure::Error { message, data: Some(data) }),
         });
         marked.unwrap_or(Failure::Error { message: text, data: None })
@@ -54,6 +62,20 @@ impl<'a> Failure<'a> {
         matches!(a_move, Outcome::Threw(text) if text.ends_with(AMONG_STRANGERS))
     }
 
+    /// Hides a move's guard from whoever lacks its idempotency `key`, who could otherwise test guesses at the guard's value.
+    pub fn mask(outcome: Outcome, key: &str) -> Outcome {
+        let Some(guard) = Failure::destination(&outcome, key) else { return outcome };
+        let among = if Failure::is_among_strangers(&outcome) { AMONG_STRANGERS } else { "" };
+        Outcome::Threw(Failure::Moved(guard ^ mask_of(key)).encode() + MASKED + among)
+    }
+
+    /// The guard that an outcome leads to, if it is a move of the request with this idempotency key.
+    pub fn destination(outcome: &Outcome, key: &str) -> Option<u128> {
+        let Outcome::Threw(text) = outcome else { return None };
+        let Failure::Moved(guard) = Failure::read(text) else { return None };
+        Some(if text.contains(MASKED) { guard ^ mask_of(key) } else { guard })
+    }
+
     /// Its message and its data.
     pub fn parts(self) -> (&'a str, Option<&'a str>) {
         match self {
@@ -61,6 +83,10 @@ impl<'a> Failure<'a> {
             Failure::Moved(_) => ("the request does not hold its function's guard", None),
         }
     }
+}
+
+fn mask_of(key: &str) -> u128 {
+    u128::from_le_bytes(blake3::derive_key("hence move mask", key.as_bytes()).as_chunks().0[0])
 }
 
 impl From<Failure<'_>> for Outcome {
@@ -81,5 +107,16 @@ mod tests {
         }
         assert_eq!(Failure::of(&error("\0{}\0a", None).into()), Some(error("{}\0a", None)));
         assert_eq!(Failure::of(&error("\0\x007", None).into()), Some(error("7", None)));
+    }
+
+    #[test]
+    fn only_its_key_tells_where_a_masked_move_leads() {
+        for plain in [Failure::Moved(7).into(), Failure::strangers_move(7)] {
+            let masked = Failure::mask(plain.clone(), "key");
+            assert!(matches!(Failure::of(&masked), Some(Failure::Moved(guard)) if guard != 7));
+            assert_eq!([&plain, &masked].map(|it| Failure::destination(it, "key")), [Some(7); 2]);
+            assert_ne!(Failure::destination(&masked, "other"), Some(7));
+            assert_eq!(Failure::is_among_strangers(&masked), Failure::is_among_strangers(&plain));
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hence_causal::{Time, View};
 use hence_lattice::{Json, Record};
+use hence_wire::failure::Failure;
 use hence_wire::message::append::{Claim, Issued};
 use hence_wire::message::invoke::Outcome;
 use hence_wire::message::replicate::{Entry, Receipt};
@@ -90,6 +91,11 @@ enum KeyAge {
 
 impl Request {
     fn new(claim: Claim, outcome: Outcome, barrier: bool) -> Request {
+        // No retry of a key that a gateway made can reach a restored cluster, and the move's guard would confirm a guess.
+        let outcome = match (claim.issued, Failure::of(&outcome)) {
+            (Issued::After(_), Some(Failure::Moved(_))) => Failure::Moved(0).into(),
+            _ => outcome,
+        };
         Request {
             key: claim.key.to_le_bytes(),
             fingerprint: claim.fingerprint.to_le_bytes(),
@@ -135,5 +141,14 @@ mod tests {
         let (time, token) = Default::default();
         let receipt = Receipt { time, claim, guard: Some(3), outcome, token, barrier: false };
         assert!(Receipts::from_iter([receipt]).unpack().map(|it| (it.claim, it.guard)).eq([(claim, None)]));
+    }
+
+    #[test]
+    fn a_backup_has_no_guard_that_a_request_with_no_key_was_moved_to() {
+        let (claim, (time, token)) =
+            (Claim { key: 1, fingerprint: 2, issued: Issued::After(Time(1)) }, Default::default());
+        let receipt =
+            Receipt { time, claim, guard: None, outcome: Failure::Moved(7).into(), token, barrier: false };
+        assert!(Receipts::from_iter([receipt]).unpack().map(|it| it.outcome).eq([Failure::Moved(0).into()]));
     }
 }

@@ -39,6 +39,22 @@ fn rule_672_a_retry_with_no_date_saves_a_move_again_before_it_follows_it() {
 }
 
 #[test]
+fn a_saved_move_hides_its_guard_and_still_leads_each_attempt_there() {
+    hence_wire::level::reach(hence_wire::level::Level(2));
+    let io = &mut Outbox::default();
+    let moves = [DATED, "01901234-abcd-7000-8000-000000000001"].map(|key| {
+        let executor = &mut with_key(key, "computed", "{}", io);
+        let [first, next] = [(); 2].map(|()| judge(executor, saved(), io));
+        let retry = &mut with_key(key, "computed", "{}", io);
+        judge(retry, earlier(first.outcome.clone()), io);
+        assert_eq!(judge(retry, saved(), io).claim, next.claim);
+        (first.outcome.clone(), next.guard)
+    });
+    assert_eq!(moves[0].1, moves[1].1);
+    assert_ne!(moves[0].0, moves[1].0, "a guess at the guard's value would give this move");
+}
+
+#[test]
 fn a_retry_gets_its_outcome_though_there_is_no_room_to_save_its_move_again() {
     let (io, outcome) = (&mut Outbox::default(), Outcome::Returned("7".into()));
     let executor = &mut with_key("order 7", "computed", "{}", io);
