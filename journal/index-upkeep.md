@@ -58,8 +58,7 @@ A build renews its mark in the map every 8 s. A controller's node builds what ha
 
 - A build that is taken over begins again from its first id, and holds the ids in memory.
 - An import from a pipe or in parts closes all its app's indexes. One from files reads them once more, to learn their families.
-- A function that can reach a top level's time is refused, even if it never reads it, as with the whole of lodash.
+- A function that can reach a top level's time is refused, even if it never reads it.
 - Builds call through the public gateways, so a certificate of the operator's own needs two variables.
-- A client with no token can overwrite a new id, and a ledger with a slow clock stamp that below the first put, which has no sweep. The loser's entry then stays until the record is next written. It was found by reasoning.
-- After a restore, a stream's receiver may have records that the cluster has never heard of. Nothing that the cluster has can name those.
+- `hence storage delete` removes a lost id's line with its record, so a stream cannot give that deletion.
 - A page makes a string of each member, each put that replaces a record is a job, and one list lies on one range.

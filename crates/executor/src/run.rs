@@ -87,7 +87,7 @@ pub struct Terms {
     pub next_lead: Duration,
     /// Which of its writes are only its step's own.
     pub upkeep: Range<usize>,
-    /// Present if it has scheduled a [shared sweep](hence_jobs::sweeps).
+    /// Present if it has scheduled a [shared sweep](hence_jobs::sweeps), or spared a new id its sweep.
     pub fence_of_sweeps: Option<Time>,
     /// Present if it has failed for want of an index. That is its answer, unless its key has a receipt.
     pub lack_of_index: Option<Refusal>,

@@ -38,14 +38,22 @@ impl Spared {
         }
     }
 
-    /// Takes a run's writes in order. `new` has the new records that it has put so far.
-    fn spares<'a>(&self, write: &'a Write, new: &mut BTreeSet<(Family, &'a Text, Option<&'a Text>)>) -> bool {
+    /// Takes a run's writes in order, and gives the fence of one that needs no sweep. `new` has the new records that it has put so far.
+    fn spares<'a>(
+        &self,
+        write: &'a Write,
+        new: &mut BTreeSet<(Family, &'a Text, Option<&'a Text>)>,
+        planner: &Planner,
+    ) -> Option<Time> {
         let Write { family, op: op @ (Op::Assign(Some(_)) | Op::AssignField(_, Some(_))), ids } = write
         else {
-            return false;
+            return None;
         };
-        self.only_streamed.contains(family)
-            || self.new_ids.contains(&ids[0]) && new.insert((*family, &ids[0], op.element()))
+        if self.only_streamed.contains(family) {
+            return Some(Time::MAX);
+        }
+        let is_first = self.new_ids.contains(&ids[0]) && new.insert((*family, &ids[0], op.element()));
+        is_first.then(|| planner.fence_of_first_put(&ids[0]))?
     }
 }
 
@@ -116,9 +124,11 @@ impl Work {
             writes.iter().filter(is_dated).map(|it| it.ids.len()).sum::<usize>() > MAX_DATED_KEYS;
         let mut due = BTreeMap::<_, BTreeSet<Key>>::new();
         let (spared, mut new) = (self.jobs[&id].run.spared_sweeps.as_deref(), BTreeSet::new());
+        let mut fence = Time::MAX;
         for write @ Write { family, op, ids } in writes.iter() {
             let Some(name) = indexed.get(family) else { continue };
-            if spared.is_some_and(|spared| spared.spares(write, &mut new)) {
+            if let Some(time) = spared.and_then(|spared| spared.spares(write, &mut new, &planner)) {
+                fence = fence.min(time);
                 continue;
             }
             let date = match *op {
@@ -152,6 +162,7 @@ impl Work {
         let (is_sweep, terms) = (job.is_sweep(), &mut job.run.terms);
         let first = if terms.upkeep.end == own { terms.upkeep.start } else { own };
         terms.upkeep = if is_sweep { 0 } else { first }..writes.len();
-        terms.fence_of_sweeps = planner.fence(writes);
+        let fence = planner.fence(writes).map_or(fence, |shared| shared.min(fence));
+        terms.fence_of_sweeps = (fence < Time::MAX).then_some(fence);
     }
 }

@@ -8,6 +8,9 @@
 //!
 //! Invariant: **each date has a sweep at or before the time when its key lapses.** One that comes early schedules the next for the
 //! date that it finds. It also sweeps the key, as a life may have ended and another begun since the date that it was for.
+//!
+//! Invariant: **a new id's first put, which has no sweep, is stamped by a time that the id shows.** A slow ledger may stamp a later put
+//! below it. So a sweep that leaves entries of that id before then schedules another.
 
 use hence_causal::Time;
 use hence_lattice::{MAX_LATENESS, Op, Text, Write};
@@ -34,6 +37,22 @@ const FRONTIER_LAG: u64 = 250;
 const LEAST_TO_SHARE: u64 = 20_000;
 /// A busy key is swept this often.
 const BUSY_PERIOD: u64 = 1000;
+
+/// How long after an id was made its first put may be saved with no sweep.
+const FIRST_PUT_WITHIN: u64 = 30_000;
+/// An id that is dated further ahead of the clock than this was made by no request.
+const MAX_SKEW: u64 = 60_000;
+
+/// If `ctx.uuid()` or `ctx.orderedId()` may have made this id, the time by which a put of it with no sweep is stamped, in milliseconds.
+fn first_put_by(id: &str) -> Option<u64> {
+    let hex = |digits| u64::from_str_radix(id.get(digits)?, 16).ok();
+    let made = match id.as_bytes() {
+        bytes if bytes.len() == 36 && bytes[13..15] == *b"-7" => hex(0..8)? << 16 | hex(9..13)?,
+        bytes if bytes.len() == 40 => hex(0..14)? / 1000,
+        _ => return None,
+    };
+    Some(made + FIRST_PUT_WITHIN)
+}
 
 /// An id, a field or else all, the line to go on after, and the one index to sweep or else all.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,7 +118,23 @@ impl Planner {
 
     /// For a key that has more dead lines than one write leaves. The sweeps of all its writes would otherwise remove the same ones.
     pub fn of_busy_key(&self, family: Text, key: Key) -> Write {
-        let settled = (self.now + BUSY_PERIOD).next_multiple_of(BUSY_PERIOD);
+        self.shared_from(0, family, key)
+    }
+
+    /// For a key that has live lines at `snapshot`, if its first put may yet come above that.
+    pub fn of_new_key(&self, family: Text, key: Key, snapshot: Time) -> Option<Write> {
+        let unseen = snapshot.as_millis() + 1..self.now + FIRST_PUT_WITHIN + MAX_SKEW;
+        let first_put = first_put_by(&key.0).filter(|time| unseen.contains(time))?;
+        Some(self.shared_from(first_put, family, key))
+    }
+
+    /// The fence of a record that puts this new id with no sweep. `None` if that would be too near, so that it needs one.
+    pub fn fence_of_first_put(&self, id: &str) -> Option<Time> {
+        first_put_by(id).filter(|&time| time >= self.now + FIRST_PUT_WITHIN / 10).map(Time::from_millis)
+    }
+
+    fn shared_from(&self, earliest: u64, family: Text, key: Key) -> Write {
+        let settled = (self.now + BUSY_PERIOD).next_multiple_of(BUSY_PERIOD).max(earliest);
         self.shared(&Sweep { family, keys: vec![key], settled, ..Sweep::default() })
     }
 

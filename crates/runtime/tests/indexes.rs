@@ -42,6 +42,32 @@ fn the_sweeps_of_a_busy_record_leave_its_backlog_to_one() {
     }
 }
 
+/// A slow ledger stamps an overwrite below the first put, whose record has no sweep.
+#[test]
+fn a_put_that_comes_below_a_new_ids_first_leaves_no_entry() {
+    for maker in ["ctx.uuid()", "(ctx.now() * 1000).toString(16).padStart(14, 0).padEnd(40, 0)"] {
+        let mut app = App::new(&format!(
+            "import {{ index }} from 'hence';
+             index('all', registers, (list) => [{{ in: list }}]);
+             export const make = mutation((ctx) => {maker});
+             export const put = mutation((ctx, [id, list]) => registers.put(ctx, id, list));"
+        ));
+        let id = app.call("make", "{}");
+        let sweep = format!(r#"{{"family": "r", "keys": [[{id}, null]]}}"#);
+        for _ in 0..2 {
+            app.call("put", &format!(r#"[{id}, "loser"]"#));
+            app.call("$sweep", &sweep);
+        }
+        app.call("put", &format!(r#"[{id}, "first"]"#));
+        let (lists, jobs) = state(&app);
+        assert_eq!((lists, jobs.len()), (2, 1), "{maker}");
+
+        app.host.now += 31_000;
+        app.call("$sweep", &jobs[0]);
+        assert_eq!(state(&app), (1, jobs), "{maker}");
+    }
+}
+
 /// A deploy refuses most such code, but not that whose chance gives the same twice, nor what is deployed already.
 #[test]
 fn an_engine_whose_top_level_gives_an_index_another_constant_refuses_its_puts() {

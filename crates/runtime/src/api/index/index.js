@@ -11,7 +11,7 @@
  */
 ({
   snapshotOf, markOf, notBuilt, writesSoFar, membersAt, valuesAt, textOf, plan, within, atHand, gives, cursor,
-  linesOf, file, listed, startOf, sweepLater, sweepBusy, followDate, mayRaceBuilds,
+  linesOf, file, listed, startOf, sweepLater, sweepBusy, sweepIfNew, followDate, mayRaceBuilds,
 }) => {
   const MAX_BATCH = 1024, BUILD_FIELDS = 512, KEYS_A_SWEEP = 25, OLD_BUILD_FENCE_MS = 30_000;
   /** The most lines that a write's own sweep takes, and that any other does. */
@@ -92,6 +92,7 @@
       index.entries.remove(ctx, parts[at][1], parts[at][2]);
       index.records.remove(ctx, id, lines[at]);
     }
+    if (dead.length < lines.length) sweepIfNew(ctx, index.number, [id, field, null, index.name]);
     if (lines.length === limit) sweepLater(ctx, { family, keys: [[id, field, lines.at(-1), index.name]], settled: NOT_A_WRITES, page });
   };
 

@@ -34,7 +34,7 @@ const MAX_NAME_BYTES: usize = 200;
 
 const MAX_SHARDS: u64 = 1024;
 
-const NATIVES: [(&str, Method); 20] = [
+const NATIVES: [(&str, Method); 21] = [
     ("snapshotOf", snapshot_of),
     ("markOf", mark_of),
     ("notBuilt", not_built),
@@ -53,6 +53,7 @@ const NATIVES: [(&str, Method); 20] = [
     ("startOf", start_of),
     ("sweepLater", upkeep::sweep_later),
     ("sweepBusy", upkeep::sweep_busy),
+    ("sweepIfNew", upkeep::sweep_if_new),
     ("followDate", upkeep::follow_date),
     ("mayRaceBuilds", upkeep::may_race_builds),
 ];

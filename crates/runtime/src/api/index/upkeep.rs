@@ -23,6 +23,17 @@ pub fn sweep_busy(arguments: &Arguments) -> Attempt<Js> {
     schedule(arguments, |planner, _| planner.of_busy_key(index.source_name.clone(), key))
 }
 
+/// Takes the same, for a key that keeps some lines.
+pub fn sweep_if_new(arguments: &Arguments) -> Attempt<Js> {
+    let (engine, index, key) = (arguments.engine, index_at(arguments, 1)?, parsed(arguments, 2)?);
+    let call = engine.call_of(arguments.get(0))?;
+    let snapshot = engine.with_host(|host| Ok(host.snapshot(call)))?;
+    match planner(arguments)?.of_new_key(index.source_name.clone(), key, snapshot) {
+        Some(write) => schedule(arguments, |_, _| write),
+        None => Ok(Js::UNDEFINED),
+    }
+}
+
 /// Takes a `ctx`, an index, an id that has been read, and a sweep's `follows`. Gives whether the key has a date and has not lapsed.
 ///
 /// If so it schedules the key's next sweep. A sweep with no `follows` does that only if just its snapshot has kept the key from lapsing.
