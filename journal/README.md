@@ -21,6 +21,7 @@ Begin with the first two.
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
 | [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
 | [expiry-in-values](expiry-in-values.md) | Dates as a part of values, judged at the request's time |
+| [writes-that-race-an-end](writes-that-race-an-end.md) | Why a write that races a clear may carry old data on |
 | [late-dates](late-dates.md) | What becomes of a request that crosses a key's date, so that expired data never comes back |
 | [fences-and-old-expiries](fences-and-old-expiries.md) | How late a run may be saved, and how earlier releases' expiries are converted |
 | [unseen-pauses](unseen-pauses.md) | Confirming a lease by other machines' clocks |
@@ -32,6 +33,7 @@ Begin with the first two.
 | [indexes](indexes.md) | Entries that are a superset, pages that are exact, and knowing when an index is whole |
 | [react-hooks](react-hooks.md) | Knowing which results hold an optimistic write, and paging with no gaps |
 | [checking-four-features](checking-four-features.md) | How `hence-check` judges retired keys, ordered ids, gained guards and streams, and that it notices when each is broken |
+| [what-an-index-can-read](what-an-index-can-read.md) | How a deploy tells that an index has changed, wherever its constants lie |
 | [index-upkeep](index-upkeep.md) | Sweeps that are shared and divide themselves, and calls that wait for a build |
 | [stream-of-changes](stream-of-changes.md) | A stream as an index that its reader empties, and why items need versions |
 | [retired-keys](retired-keys.md) | A delete that no write undoes, as a life that never begins again |

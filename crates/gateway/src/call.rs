@@ -250,6 +250,7 @@ impl Directory {
             return Err(Problem::BadRequest("Idempotency-Key is empty: give it a value, or leave it out"));
         }
         let arguments = check_arguments(call.arguments)?;
+        check_stream(app, call)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
         let (Session { view: token, seen, maybe_seen, time }, reached) = self.signer.read_all(session)?;
@@ -286,6 +287,17 @@ impl Directory {
         };
         if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }.map(|request| (request, reached))
     }
+}
+
+/// Refuses the reader of a stream whose receiver may be ahead of a restored cluster.
+fn check_stream(app: &App, call: &Call<&str>) -> Result<(), Problem> {
+    let rewound = &app.retired.rewound_streams.0;
+    if rewound.is_empty() || call.function != hence_wire::index::READ_CHANGES {
+        return Ok(());
+    }
+    let arguments = serde_json::from_str::<serde_json::Value>(call.arguments).unwrap_or_default();
+    let version = arguments["name"].as_str().and_then(|name| rewound.get(name));
+    version.map_or(Ok(()), |&version| Err(Problem::StreamRewound(version)))
 }
 
 pub(crate) fn check_arguments(text: &str) -> Result<Json, Problem> {

@@ -31,6 +31,8 @@ pub enum Problem {
     KeyReused,
     /// The same.
     KeyExpired(Time),
+    /// With the version that the stream has gone back to.
+    StreamRewound(Time),
     BodyTooLarge,
     HeadTooLarge,
     Overloaded(Overloaded),
@@ -111,6 +113,7 @@ impl Problem {
                 | NoSuchRoute
                 | WrongMethod(_)
                 | Stopped
+                | StreamRewound(_)
         )
     }
 
@@ -128,6 +131,9 @@ impl Problem {
         match self {
             Problem::Overloaded(cause) => (status, code, format!("{cause}: {detail}").into()),
             Problem::WrongMethod(allowed) => (status, code, format!("{detail} {allowed}").into()),
+            Problem::StreamRewound(Time(version)) => {
+                (status, code, detail.replace("VERSION", &version.to_string()).into())
+            }
             Problem::BadJwt(why) => (status, code, format!("{detail}: {why}").into()),
             _ => (status, code, detail.into()),
         }
@@ -156,6 +162,7 @@ impl Problem {
             WrongMethod(_) => (405, "method_not_allowed", "this path takes only"),
             TooSlow => (408, "request_timeout", "the request took too long to arrive"),
             KeyReused => (409, "key_reused", "this idempotency key was first used with other arguments"),
+            StreamRewound(_) => (409, "stream_rewound", "the cluster has been restored, so the receiver may have changes that are lost. Delete its records whose version is above VERSION, and then run `hence changes APP STREAM --rewound VERSION`"),
             KeyExpired(_) => (410, "key_expired", "this idempotency key is too old to tell whether it was applied"),
             BodyTooLarge => (413, "body_too_large", "a body may be 4 MiB at most"),
             HeadTooLarge => (431, "headers_too_large", "headers may be 32 KiB and 100 lines at most"),

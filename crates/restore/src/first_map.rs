@@ -15,7 +15,7 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
     let mut settings = plan.map.settings.clone();
     settings.change_to(empty.settings.clone());
     let mut apps = plan.map.apps.clone();
-    apps.values_mut().for_each(restore_app);
+    apps.values_mut().for_each(|app| restore_app(app, plan.cut));
     // A deletion is unfinished unless the cut has its last record, and the map may be a little ahead of the cut.
     let mut deletions = plan.map.deletions.clone();
     if rules::holds(881) {
@@ -40,7 +40,7 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
 
 /// The map of a cut may be a little ahead of its rows. So **a restored app forgets every claim that work on its rows is
 /// finished.** Each such piece of work can be done again.
-fn restore_app(app: &mut App) {
+fn restore_app(app: &mut App, cut: Time) {
     // Jobs that ran after the cut would run again, and an operator may first want to mend what they did.
     app.jobs_paused |= hence_jobs::are_used_by(app) && rules::holds(686);
     // No request of earlier code can reach the new ledgers.
@@ -48,6 +48,10 @@ fn restore_app(app: &mut App) {
     // The map's versions begin again, and a later retirement must not pass for one of these.
     app.retired.mutations.values_mut().for_each(|it| it.version = 0);
     app.has_old_expiries = true;
+    for stream in Vec::from_iter(app.streams().map(hence_lattice::Text::from)) {
+        let version = app.retired.rewound_streams.0.entry(stream).or_insert(cut);
+        *version = cut.min(*version);
+    }
     for phase in app.index_phases.values_mut() {
         if let index::Phase::Closed(mark) = *phase {
             *phase = index::Phase::Closing(mark);
@@ -82,7 +86,7 @@ mod tests {
         let deploy = Deploy { code: CodeId(1), code_bytes: 0, manifest: Manifest::default() };
         let mut app = App::new(deploy, Scale { min: 0, max: 1, idle: Default::default() });
         app.index_phases.insert("byTag".into(), index::Phase::Closed(3));
-        restore_app(&mut app);
+        restore_app(&mut app, Time(1));
         assert_eq!((app.index_phases["byTag"], app.has_old_expiries), (index::Phase::Closing(3), true));
     }
 }

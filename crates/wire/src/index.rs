@@ -21,6 +21,9 @@
 //! A put or a build adds an entry, and so does a sweep that finds the record gone. Only a reader removes one, and just the adds that
 //! its read had seen. So each change leaves an entry until a read has seen it (rule 1061). A sweep goes by the record's line, so a read
 //! passes over a record that has none.
+//!
+//! A restored cluster cannot name the records that its receivers were given after the backup's cut. So it serves no reader until the
+//! receiver has dropped all versions above the cut, and then gives every record again.
 
 use std::collections::BTreeMap;
 
@@ -28,7 +31,7 @@ use hence_lattice::{Family, Key, Kind, Text};
 use serde::{Deserialize, Serialize};
 
 use crate::level::Since;
-use crate::map::Manifest;
+use crate::map::{App, Manifest};
 
 /// The mutations that an app with indexes is given.
 pub const SWEEP: &str = "$sweep";
@@ -84,6 +87,13 @@ pub struct Change {
     pub to: Phase,
 }
 
+/// Names a stream of changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stream {
+    pub app: Text,
+    pub name: Text,
+}
+
 /// The sets with an index's entries, by their `in`, and those which list each record's, by its id.
 pub fn families_of(index: &str) -> [Text; 2] {
     ["entries", "records"].map(|part| format!("{MARKS}/{index}/{part}").into())
@@ -116,6 +126,14 @@ pub fn mark_id(name: &str, index: &Index) -> Text {
 
 pub fn mark(namespace: &str, name: &str, index: &Index) -> Key {
     Key { family: Family::new(namespace, MARKS, Kind::Max), id: mark_id(name, index) }
+}
+
+impl App {
+    /// The names of all the streams that it has or has had.
+    pub fn streams(&self) -> impl Iterator<Item = &str> {
+        let families = self.manifest.families.keys().chain(self.retired.families.keys());
+        families.filter_map(|family| Some(shards_in(family)?.0))
+    }
 }
 
 impl Manifest {

@@ -38,6 +38,7 @@ impl Edit {
             Edit::Auth { app, .. } | Edit::RotateKeys { app, .. } => part(app, "auth"),
             Edit::UseJobs { app } | Edit::PauseJobs { app, .. } => part(app, "jobs"),
             Edit::Indexes { app, .. } => part(app, "indexes"),
+            Edit::ResumeStream(stream) => part(&stream.0.app, &format!("stream {}", stream.0.name)),
             Edit::Scale { app, .. } => part(app, "scale"),
             Edit::InheritKeys { app, .. } => part(app, "receipts"),
             Edit::Host { host, .. } => part(CLUSTER, &format!("host {host}")),

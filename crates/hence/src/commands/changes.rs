@@ -9,8 +9,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use hence_causal::Time;
 use hence_lattice::Text;
-use hence_wire::index::{FINISH_CHANGES, READ_CHANGES};
+use hence_wire::index::{FINISH_CHANGES, READ_CHANGES, Stream};
 use hence_wire::message::admin::Status;
 use serde::Deserialize;
 use serde_json::json;
@@ -46,6 +47,9 @@ pub struct Changes {
     /// Exit after one pass, which has every change that was in the stream when the command began
     #[arg(long)]
     once: bool,
+    /// After a restore, says that the receiver has no record above this version any more. Readers then get every record again
+    #[arg(long, value_name = "VERSION", conflicts_with_all = ["program", "shards", "once"])]
+    rewound: Option<u64>,
     #[command(flatten)]
     way: Way,
     /// Is run for each batch, and gets a line of JSON for each change. The batch comes again unless it exits with 0
@@ -84,6 +88,10 @@ enum Found {
 
 impl Changes {
     pub fn run(mut self, cluster: &Cluster) -> Result<()> {
+        if let Some(version) = self.rewound {
+            let stream = Stream { app: self.app.into(), name: self.stream.into() };
+            return indexes::rewound::resume(cluster, stream, Time(version));
+        }
         self.once |= self.program.is_empty();
         let status = if self.once { status_after_all_writes(cluster)? } else { cluster.status()? };
         let has_streams = app_named(&status.map, &self.app)?.manifest.functions.contains_key(READ_CHANGES);

@@ -250,9 +250,11 @@ fn fill(cluster: &Cluster, plan: Plan, rows: Rebuilt, mut check: impl FnMut() ->
         super::found::found_ledgers(cluster, "Founding", std::time::Duration::MAX, &mut check)?;
         let table_bytes = hence_ledger::Tuning::default().table_bytes;
         rows.supply(cluster, |donor| Supply::restore(map, donor, plan.into(), table_bytes), check)?;
-        for (app, _) in cluster.edit(Edit::EndRestore)?.apps.iter().filter(|(_, app)| app.jobs_paused) {
+        let restored = cluster.edit(Edit::EndRestore)?;
+        for (app, _) in restored.apps.iter().filter(|(_, app)| app.jobs_paused) {
             eprintln!("The jobs of {app} are paused, until `hence jobs {app} --resume`");
         }
+        super::indexes::rewound::announce(&restored);
         anyhow::Ok(())
     };
     fill().context("the restore is unfinished, and goes on when you run this again")

@@ -239,3 +239,35 @@ fn a_reader_whose_folder_has_no_key_makes_none() {
     cluster.run("changes app out");
     assert_eq!(cluster.run("key app --list"), keys);
 }
+
+#[test]
+fn after_a_restore_no_reader_goes_on_until_its_receiver_has_dropped_what_was_lost() {
+    let (old, mut client) = serving();
+    let take = |cluster: &Cluster| succeeds(cluster.command("changes app out --once").args(["--", "cat"]));
+    old.back_up();
+    client.call("put", json!({ "kept": 1, "edited": 1, "removed": 1 })).ok();
+    let mut lines = take(&old);
+    let date = old.wait_until_backed_up();
+    client.call("put", json!({ "edited": 2, "new": 2 })).ok();
+    client.call("remove", json!("removed")).ok();
+    eventually("the receiver has what will be lost", || {
+        lines += &format!("\n{}", take(&old));
+        (received(&lines) == json!({ "kept": 1, "edited": 2, "new": 2 })).then_some(())
+    });
+    crate::restores::destroy(&old);
+
+    let (new, _) = old.restore(&client, &format!("--storage 3 --at {date}"));
+    let complaint = new.refuses("changes app out --once");
+    let (_, rest) = complaint.split_once("--rewound ").expect("the reader is told what to do");
+    let version: u64 = rest.split('`').next().unwrap().parse().unwrap();
+    assert!(new.refuses(&format!("changes app out --rewound {}", version + 1)).contains("has gone back"));
+    let is_kept = |line: &&str| {
+        serde_json::from_str::<Value>(line).is_ok_and(|it| it["version"].as_u64() <= Some(version))
+    };
+    let lines = Vec::from_iter(lines.lines().filter(is_kept)).join("\n");
+    new.run(&format!("changes app out --rewound {version}"));
+    assert_eq!(
+        received(&format!("{lines}\n{}", take(&new))),
+        json!({ "kept": 1, "edited": 1, "removed": 1 })
+    );
+}

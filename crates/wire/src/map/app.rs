@@ -142,6 +142,9 @@ pub struct Retired {
     /// Whether a feed has become ordered, or a family retirable, since the last `guard_change` was done (rule 674).
     #[serde(default)]
     pub has_new_options: Since<2, bool>,
+    /// The streams that a restore has taken back to a version. Their readers are refused until an operator has done so to the receivers.
+    #[serde(default)]
+    pub rewound_streams: Since<2, BTreeMap<Text, Time>>,
 }
 
 /// A mutation that is no longer exported, but whose receipts may still be asked for.

@@ -196,6 +196,8 @@ pub enum Edit {
     },
     /// Stops the backup with this id, unless another runs.
     StopBackup(crate::level::Since<2, u64>),
+    /// Lets the readers of an app's [rewound](crate::map::Retired::rewound_streams) stream go on.
+    ResumeStream(crate::level::Since<2, crate::index::Stream>),
 }
 
 impl Edit {

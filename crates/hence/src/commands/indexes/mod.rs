@@ -4,6 +4,7 @@ mod build;
 pub mod imports;
 pub mod moved_streams;
 pub mod resume;
+pub mod rewound;
 mod unchanged;
 
 use std::sync::Arc;

@@ -99,12 +99,16 @@ fn assert_state(client: &mut Client) {
 }
 
 #[track_caller]
-fn assert_sweeps_reach_the_stream(cluster: &Cluster) {
+fn assert_sweeps_reach_the_stream(cluster: &Cluster, is_restored: bool) {
     cluster.run("jobs blog --resume");
-    let changes = json!({
+    let mut changes = json!({
         "brief": null, "deleted": null, "retired": null,
         "lasting": {"tag": "new", "at": 2}, "moved": {"tag": "new", "at": 9},
     });
+    if is_restored {
+        cluster.run("changes blog out --rewound 0");
+        changes["kept"] = json!({"tag": "old", "at": 2});
+    }
     let mut received = BTreeMap::new();
     eventually("the stream has every change", || {
         received.extend(drain(cluster));
@@ -135,11 +139,24 @@ fn a_cluster_of_424dc34a_opens_whole_before_and_after_it_is_finalised() {
     facts.assert_all(&cluster);
     retry(&cluster, &facts, false);
     assert_state(&mut client);
-    assert_sweeps_reach_the_stream(&cluster);
-    cluster.deploy(&cluster.write_app("blog", APP));
+    assert_sweeps_reach_the_stream(&cluster, false);
+    let report = succeeds(cluster.command("deploy").arg(cluster.write_app("blog", APP)));
+    assert!(!report.contains("Built"), "no index has changed: {report}");
     retry(&cluster, &facts, false);
     assert_state(&mut client);
     cluster.wait_until_whole();
+}
+
+#[test]
+fn an_index_has_no_reach_until_the_upgrade_is_finalised_and_is_then_built_for_a_hidden_change() {
+    let (cluster, ..) = assert_opens_whole("424dc34a-blog");
+    let builds = |rate: u8| {
+        let app = cluster.write_app("blog", &format!("{APP}\n(Number.prototype as any).rate = {rate};"));
+        succeeds(cluster.command("deploy").arg(app)).contains("Built")
+    };
+    assert!(!builds(1), "an executor of level 1 would take it for another index");
+    cluster.run_until_it_succeeds("upgrade finalise");
+    assert_eq!([1, 1, 2, 2].map(builds), [false, false, true, false]);
 }
 
 #[test]
@@ -150,7 +167,7 @@ fn a_backup_of_424dc34a_is_restored_whole() {
     facts.assert_values(&mut Client::new(new.status().gateways, "contract", facts.app_key.clone()));
     retry(&new, &facts, true);
     assert_state(&mut facts.client_of("blog", &new));
-    assert_sweeps_reach_the_stream(&new);
+    assert_sweeps_reach_the_stream(&new, true);
     new.wait_until_whole();
 }
 
