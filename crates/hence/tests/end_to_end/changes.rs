@@ -271,3 +271,15 @@ fn after_a_restore_no_reader_goes_on_until_its_receiver_has_dropped_what_was_los
         json!({ "kept": 1, "edited": 1, "removed": 1 })
     );
 }
+
+#[test]
+fn a_batch_of_long_ids_is_no_larger_than_its_reader_can_finish() {
+    let cluster = Cluster::unstarted();
+    cluster.up("--storage 3");
+    let mut client = cluster.deploy(&cluster.write_app("app", &APP.replace("shards: 3", "shards: 1")));
+    for first in (0..4800).step_by(200) {
+        client.call("put", Value::from_iter((first..first + 200).map(|id| (format!("{id:0900}"), 1)))).ok();
+    }
+    let lines = succeeds(cluster.command("changes app out --once").args(["--", "cut", "-c", "1"]));
+    assert_eq!(lines.lines().count(), 4800);
+}

@@ -20,6 +20,8 @@
   const NOT_A_WRITES = 1;
   /** Of the values in a stream's batch, unless it has only one. */
   const MAX_BATCH_CHARACTERS = 3_000_000;
+  /** Of a batch's members, which its reader sends back in one body. It may spell a character that is not ASCII in six bytes. */
+  const MAX_MEMBERS_BYTES = 4_000_000, TOO_LARGE = "the batch is too large: give a lower limit";
   /** @type {Index[]} */
   const indexes = [];
 
@@ -166,13 +168,15 @@
         texts.forEach((text, at) => {
           if (text !== undefined && lines?.[at].length === 0) return;
           characters += text?.length ?? 0;
-          if (characters > MAX_BATCH_CHARACTERS && items.length > 0) throw new RangeError("the batch is too large: give a lower limit");
+          if (characters > MAX_BATCH_CHARACTERS && items.length > 0) throw new RangeError(TOO_LARGE);
           items.push(`{"id":${JSON.stringify(ids[at])}${text === undefined ? "" : `,"value":${text}`}}`);
           members.push(found[at]);
         });
         [after, hasMore] = [found.at(-1), found.length === wanted];
       }
-      return `{"items":[${items.join()}],"version":${snapshotOf(ctx)},"members":${JSON.stringify(members)},"shards":${shards}}`;
+      const spelt = JSON.stringify(members), isNear = 6 * spelt.length > MAX_MEMBERS_BYTES;
+      if (isNear && spelt.length + 5 * spelt.replace(/[ -~]+/g, "").length > MAX_MEMBERS_BYTES) throw new RangeError(TOO_LARGE);
+      return `{"items":[${items.join()}],"version":${snapshotOf(ctx)},"members":${spelt},"shards":${shards}}`;
     },
     /** It must be sent with just the token that `read` gave. @type {(ctx: unknown, args: { name: string, shard: number, members: string[] }) => void} */
     done: (ctx, { name, shard, members }) => {
