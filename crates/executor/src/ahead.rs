@@ -10,12 +10,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hence_causal::Time;
-use hence_lattice::{Key, Life, Write};
+use hence_lattice::{Key, Write};
 use hence_wire::Moment;
 
 use crate::call::JobId;
 use crate::dating;
 use crate::job::Job;
+use crate::lives::Found;
 use crate::work::Work;
 
 /// How often an executor looks whether a run's time has come.
@@ -54,7 +55,7 @@ impl Work {
         let Some((keys, ends)) = guesses.collect::<Option<(Vec<_>, Vec<_>)>>() else { return Some(false) };
         let now = job.scope.now;
         // It may have had whole lives since.
-        let has_expired = |(life, end): (Life, Time)| {
+        let has_expired = |(Found { life, .. }, end): (Found, Time)| {
             life.ended() <= now
                 && (life.ended() >= end || life.until().is_none_or(|until| until <= now.min(snapshot)))
         };

@@ -7,7 +7,7 @@
 //!   saved before that life ends.
 //! - **A renewal that is saved keeps the value, and no reader has found that gone.** It too is saved before the life ends.
 //! - **No write outlasts its own date by joining a later life.** If its key has that date already, the key's next life turns
-//!   it away. Otherwise the run is saved before that date.
+//!   it away. Otherwise the run is saved before that date, or its writes join only data that had no date.
 //!
 //! A function may always take longer than that, so a run that is late [looks](Work::after_fence) at what has become of its keys.
 //! If others have renewed them it may count after all. If one has expired in two runs, the next has a [lead](crate::ahead).
@@ -22,6 +22,7 @@ use hence_wire::{Moment, SecretSet};
 use crate::call::JobId;
 use crate::dating;
 use crate::job::Stage;
+use crate::lives::Found;
 use crate::restarts::Cause;
 use crate::run::Run;
 use crate::verdicts::Next;
@@ -42,7 +43,7 @@ enum Whose {
     /// That of a key which it has read. A clear could pass for such a renewal, so a [punctual](crate::restarts::Restarts::is_punctual)
     /// run does not go by one.
     Read,
-    /// The run's own, for a key that had none. Its writes have then expired, unless others have kept the key alive.
+    /// The run's own, for a key that had none. Its writes have then expired, unless the key still holds something.
     Runs,
 }
 
@@ -105,11 +106,15 @@ impl Work {
             return Next::Wait;
         };
         let (mut expired, mut must_run_again) = (SecretSet::default(), false);
-        for ((key, date, whose), life) in fence.dates.iter_mut().filter(|it| it.1 <= snapshot).zip(lives) {
+        let passed = fence.dates.iter_mut().filter(|it| it.1 <= snapshot);
+        for ((key, date, whose), Found { life, is_empty }) in passed.zip(lives) {
             // The date of a life that has gone on from the run's time.
             let until = life.until().filter(|&until| until > snapshot && life.ended() <= job.scope.now);
+            // Otherwise its writes must stay: a later date may yet be saved first, and keep what they overwrite.
+            let has_nothing_left = is_empty || life.is_over(snapshot) || life.ended() > job.scope.now;
             match (*whose, until) {
-                (Whose::Runs, None) => _ = expired.insert(key.clone()),
+                (Whose::Runs, None) if has_nothing_left => _ = expired.insert(key.clone()),
+                (Whose::Runs, None) => {}
                 (Whose::Runs, Some(_)) => must_run_again = true,
                 (_, Some(until)) => {
                     *date = until;

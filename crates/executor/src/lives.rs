@@ -25,10 +25,10 @@ pub struct Lives {
     has_oversized: bool,
 }
 
-/// A key as it is in the run's view, before the run's own writes.
-struct Found {
-    life: Life,
-    is_empty: bool,
+/// A key as it is in a view, before the run's own writes.
+pub struct Found {
+    pub life: Life,
+    pub is_empty: bool,
 }
 
 #[must_use]
@@ -138,8 +138,8 @@ impl Work {
         self.jobs.get(&id).and_then(|job| job.run.fetches.later).unwrap_or(self.cache.frontier().max(least))
     }
 
-    /// The lives of these keys at that snapshot. `None` if some must be read first, which this begins.
-    pub(crate) fn later_lives(&mut self, id: JobId, keys: &[Key], snapshot: Time) -> Option<Vec<Life>> {
+    /// These keys at that snapshot. `None` if some must be read first, which this begins.
+    pub(crate) fn later_lives(&mut self, id: JobId, keys: &[Key], snapshot: Time) -> Option<Vec<Found>> {
         let fetches = &mut self.jobs.get_mut(&id)?.run.fetches;
         if fetches.later.is_none() {
             let asked = keys.iter().map(Key::tag).collect();
@@ -147,7 +147,7 @@ impl Work {
         }
         let mut wants = Wants::default();
         let found = keys.iter().filter_map(|key| find(key, snapshot, &mut self.cache, fetches, &mut wants));
-        let lives = Vec::from_iter(found.map(|found| found.life));
+        let lives = Vec::from_iter(found);
         if lives.len() == keys.len() {
             *fetches = Fetches::default();
             return Some(lives);

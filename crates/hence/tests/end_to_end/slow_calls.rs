@@ -378,3 +378,37 @@ fn rule_671_a_slow_call_is_not_saved_without_a_guard_that_a_deploy_has_added() {
     assert_ne!(slow.join().unwrap(), quick, "just one of them is paid");
     assert_eq!(rig.read(json!(["calls.get", "ada"])).1, 0);
 }
+
+#[test]
+fn a_put_that_is_late_for_its_own_date_never_leaves_what_it_overwrote() {
+    let mut rig = Rig::new();
+    let (work, mut took) = (rig.work(40), Duration::from_millis(40));
+    for round in 0..60 {
+        let id = format!("note {round}");
+        rig.play(json!([["notes.put", id, "old"]]));
+        let (began, mut other) = (Instant::now(), rig.client.clone());
+        let keep = json!([["notes.lasts", id, HOUR_MS]]);
+        let pause = took.saturating_sub(Duration::from_millis(round % 30));
+        let keeping = spawn(move || (sleep(pause), play(&mut other, keep), other).2);
+        rig.play(json!([["notes.put", id, "new"], ["notes.lasts", id, 10], work]));
+        took = began.elapsed().min(Duration::from_millis(200));
+        rig.client.token += &format!(",{}", keeping.join().unwrap().token);
+        assert_ne!(rig.play(json!([["notes.get", id]])).1, "old", "{id}");
+    }
+}
+
+#[test]
+fn with_a_guard_no_call_carries_a_value_past_a_clear_or_a_date() {
+    let mut rig = Rig::new();
+    let work = rig.work(300);
+    for (id, end) in [("a", json!(["notes.clear", "a"])), ("b", json!(["notes.lasts", "b", 0]))] {
+        rig.play(json!([["notes.put", id, ["old"]]]));
+        let tokens = together(2, |number| {
+            let (steps, mut client) = ([json!([["notes.extend", id, "new"], work]), json!([end])], rig.client.clone());
+            client.call("inTurn", json!({ "id": id, "steps": steps[number] })).ok();
+            client.token
+        });
+        rig.client.token = tokens.join(",");
+        assert_ne!(rig.play(json!([["notes.get", id]])).1[0], "old");
+    }
+}

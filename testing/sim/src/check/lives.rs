@@ -171,12 +171,19 @@ impl<'m> Timeline<'m> {
             || Vec::from_iter(saved()).into_iter().rev().any(is_to_blame)
     }
 
-    /// A write outlasts its own date only if a request from before then gave a later one, or it raced the end of its key.
+    /// A write outlasts its own date only if a request from before then gave a later one, or it raced the end of its key,
+    /// or it has joined data that had no date, and that a concurrent request has kept.
     fn keeps_to_its_window(&self, place: usize) -> bool {
         let Some((_, at)) = self.last_date(place).filter(|&(_, at)| at > self.now(place)) else {
             return true;
         };
+        let was_kept = |it: usize| {
+            let Fate { date_after, shown_until, .. } = self.fates[it];
+            date_after.is_none() && shown_until >= self.fates[place].shown_until
+        };
         self.fates[place].shown_until <= Some(at)
+            || (0..self.siblings(place).start).any(was_kept)
+                && self.missed(place).any(|it| self.date(it) > Some(at))
             || (0..self.edits.len()).any(|it| self.date(it) > Some(at) && self.now(it) < at)
             || self.missed(place).any(|it| self.date(it).is_none_or(|other| other <= self.now(place)))
     }
@@ -247,10 +254,12 @@ impl<'m> Timeline<'m> {
 
     /// Whether its request began before a date that readers have found to pass, at `end`, before it was saved.
     fn is_late_for(&self, place: usize, end: Time, date: Time) -> bool {
-        // Another late request may have moved the end to before this one began.
+        // Another late request may have moved the end to before this one began, whether or not this one saw that.
         let ends_it_sooner =
             |it| self.now(it) < date && self.date(it).is_some_and(|at| at <= self.now(place));
-        self.now(place) < date && end < self.saved(place) && !self.missed(place).any(ends_it_sooner)
+        let mut others =
+            self.missed(place).chain((0..self.siblings(place).start).filter(|&it| self.saved(it) > end));
+        self.now(place) < date && end < self.saved(place) && !others.any(ends_it_sooner)
     }
 
     /// A request that gives a later date than any before, and has missed none, keeps the value that was there at its time.
