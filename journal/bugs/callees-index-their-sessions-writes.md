@@ -12,7 +12,9 @@ The executor grew from 35 MB to 1.1 GB, and to 2.4 GB with more of both.
 **Cost.** Up to eight more folds for each key that a call misses on under writes. A request with hundreds of callees that each miss more often than that, under so large a write, may be
 refused until the write is in its snapshot or the set is cached.
 
-**What stays.** That query now takes 36 MB, and 11 s, as before rule 350. With 100,000 members and 900 callees it gets a 504 and the executor grows to 800 MB, also as before. That was not traced.
-
 **An independent check** found that this had undone rule 350 for reads that wait side by side, as only those that were answered counted: 15,000 pages under 100,000 adds got a 422 again.
 Now every try counts (`rule_350_pages_that_wait_side_by_side…`). It also noted that no test shows a job being refused for its indexes.
+
+**Sharing the fold.** Each callee still folded the session's writes for itself, so 900 of them under 100,000 members got a 504, and held 800 MB of copies.
+Now the callees on one executor share one fold of each key that they have not written, with one index. It lasts for the run, and is dropped if all such folds outgrow the executor's bound.
+`only_the_first_few_callees_fold…` counts the folds.

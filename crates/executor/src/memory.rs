@@ -123,6 +123,10 @@ impl Memory {
 /// Each call has its own copy of what it reads under writes, which may be all that is cached of a key. It can be made
 /// again, so the heaviest are dropped. That costs time, and counts as a miss.
 fn limit_folds(work: &mut Work, bound: usize) {
+    let shared = work.jobs.values().map(|job| &job.run.callees_folds);
+    if shared.map(|folds| folds.value_bytes() + folds.index_bytes()).sum::<usize>() > bound {
+        work.jobs.values_mut().for_each(|job| job.run.callees_folds = Default::default());
+    }
     let weights = work.calls.iter().map(|(&id, call)| (call.writes.folded_bytes(), id));
     let mut weights = BinaryHeap::from_iter(weights.filter(|&(bytes, _)| bytes > 0));
     let mut total: usize = weights.iter().map(|&(bytes, _)| bytes).sum();

@@ -20,7 +20,7 @@ use crate::fence::Fence;
 use crate::fetches::Fetches;
 use crate::lives::Lives;
 use crate::ops::Referenced;
-use crate::overlay::Parts;
+use crate::overlay::{Folds, Parts};
 use crate::tally::Tally;
 
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub struct Run {
     /// What is read or computed under those records is kept like anything else, but under names that only this run has.
     /// Otherwise its cost, and so a 422, would depend on how far the frontier has come.
     pub overlaid: Parts<Source>,
+    /// The keys that its callees have read under those records alone.
+    pub callees_folds: Folds,
     pub memo_salt: Option<u128>,
     pub fetches: Fetches,
     pub old_token: OldToken,

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::ops::Referenced;
-use crate::overlay::OwnWrites;
+use crate::overlay::{Folds, OwnWrites};
 
 const SNAPSHOT: Time = Time(10);
 const NOW: Time = Time(16);
@@ -21,6 +21,8 @@ struct Rig {
     records: Vec<Arc<Record>>,
     referenced: Referenced,
     own: OwnWrites,
+    /// Present if the call is one of many callees.
+    shared: Option<Folds>,
     cached: Option<Value>,
     fetched: Option<Value>,
     /// How often all that is cached has been copied, and how many elements have been asked for.
@@ -69,6 +71,7 @@ impl Rig {
             records,
             referenced,
             own,
+            shared: None,
             cached: None,
             fetched: None,
             copies: 0,
@@ -104,7 +107,7 @@ impl Rig {
         let fetched = self.fetched.as_ref();
         let found = match slack.filter(|_| selector.page_length().is_some()) {
             Some(slack) => self.own.fold_in_steps(name, mark, selector, above, fetched, slack),
-            None => self.own.fold(name, mark, selector, above, cached, fetched),
+            None => self.own.fold(self.shared.as_mut(), (name, mark), selector, above, cached, fetched),
         };
         match found {
             Ok(super::Folded { value, .. }) => {
@@ -334,4 +337,17 @@ fn rule_350_pages_that_wait_side_by_side_do_not_each_fold_their_sessions_writes(
         assert!(rig.try_read(0, &page, None).is_err());
     }
     assert!(rig.own.index_bytes() > 0, "each has gone through all the ops");
+}
+
+#[test]
+fn only_the_first_few_callees_fold_their_sessions_writes() {
+    let mut rig = set_of(100, vec![(100..40_100).map(|number| Op::Insert(member(number))).collect()]);
+    rig.shared = Some(Folds::default());
+    let is_burdened = |number: &usize| {
+        let selector = Selector::Element(member(199 * number));
+        rig.own = OwnWrites::default();
+        assert_eq!(rig.read(0, selector), "Boolean(true)");
+        rig.own.is_burdened()
+    };
+    assert!((0..200).filter(is_burdened).count() < 20);
 }

@@ -404,7 +404,8 @@ fn with_a_guard_no_call_carries_a_value_past_a_clear_or_a_date() {
     for (id, end) in [("a", json!(["notes.clear", "a"])), ("b", json!(["notes.lasts", "b", 0]))] {
         rig.play(json!([["notes.put", id, ["old"]]]));
         let tokens = together(2, |number| {
-            let (steps, mut client) = ([json!([["notes.extend", id, "new"], work]), json!([end])], rig.client.clone());
+            let (steps, mut client) =
+                ([json!([["notes.extend", id, "new"], work]), json!([end])], rig.client.clone());
             client.call("inTurn", json!({ "id": id, "steps": steps[number] })).ok();
             client.token
         });
