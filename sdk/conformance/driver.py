@@ -30,6 +30,25 @@ def call_in_forks(names: list[str]) -> list[int]:
     return [child.exitcode or 0 for child in children]
 
 
+def fork_during_join() -> int | None:
+    """Calls from a process that is forked while another thread is changing the session, and returns its exit code."""
+    is_inside, is_forked = threading.Event(), threading.Event()
+
+    class Slow(str):
+        def split(self, *_: object, **__: object) -> list[str]:
+            is_inside.set()
+            is_forked.wait()
+            return ["joined"]
+
+    threading.Thread(target=client.session.join, args=[Slow()]).start()
+    is_inside.wait()
+    child = multiprocessing.get_context("fork").Process(target=client.call, args=["child"], daemon=True)
+    child.start()
+    is_forked.set()
+    child.join(60)
+    return child.exitcode
+
+
 def obey(number: int, method: str, values: list[Any]) -> None:
     outcome: dict[str, object]
     try:
@@ -40,6 +59,11 @@ def obey(number: int, method: str, values: list[Any]) -> None:
             outcome = {"result": unwrap(client.call(*values))}
         elif method == "call_in_forks":
             outcome = {"result": call_in_forks(*values)}
+        elif method == "fork_during_join":
+            outcome = {"result": fork_during_join()}
+        elif method == "fork":
+            multiprocessing.get_context("fork").Process().start()
+            outcome = {"result": None}
         else:
             client.session.join(*values)
             outcome = {"result": str(client.session)}

@@ -1,5 +1,7 @@
 // What every client must do, against scripted gateways.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:net";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -181,6 +183,24 @@ test("python: processes that a fork has made share no connection", async (t) => 
   assert.deepEqual(await hence.order("call_in_forks", ["first", "second"]), [0, 0]);
   await hence.call("parent");
   assert.equal(ports.size, 3);
+});
+
+test("python: a child does not inherit a session's lock from another thread", async (t) => {
+  const one = await gateway(t, (response) => ok(response, "t"));
+  assert.equal(await clients.python(t, { app: "a", gateways: [one.url] }).order("fork_during_join"), 0);
+});
+
+test("python: a fork waits until no thread is making a connection, and so holds a lock of OpenSSL's", async (t) => {
+  const server = createServer();
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const hence = clients.python(t, { app: "a", gateways: [`https://127.0.0.1:${server.address().port}`], patienceMs: 60_000 });
+  hence.call("f").catch(() => {});
+  const [socket] = await once(server, "connection");
+  server.close();
+  const forked = hence.order("fork").then(() => "forked");
+  const first = await Promise.race([forked, sleep(500, "waited")]);
+  socket.destroy();
+  assert.deepEqual([first, await forked], ["waited", "forked"]);
 });
 
 test("python: a result may be nested more deeply than Python recurses", async (t) => {

@@ -11,11 +11,11 @@ from typing import Any
 
 import urllib3
 
+from ._connections import new_pools
 from ._json import decode
 
 # A gateway that has failed is passed over for so many seconds.
 TRY_AGAIN_AFTER = 2.0
-CONNECTIONS_KEPT = 64
 # Bodies are sent and read in parts of so many bytes, as a socket's timeout is for a whole part.
 PART = 16 << 10
 
@@ -49,9 +49,7 @@ class Gateways:
     def _pool(self) -> urllib3.PoolManager:
         """This process's connections. On one that it had inherited by a fork, it could read another process's answer."""
         if (process := os.getpid()) not in self._pools:
-            # The library's own retries would hide attempts that may have been applied.
-            pool = urllib3.PoolManager(len(self._down_until), maxsize=CONNECTIONS_KEPT, retries=False)
-            self._pools.setdefault(process, pool)
+            self._pools.setdefault(process, new_pools(len(self._down_until)))
         return self._pools[process]
 
     def choose(self, affinity: str | None, tried: set[str]) -> str:
