@@ -23,6 +23,7 @@ mod prepare;
 mod progress;
 mod reclaim;
 mod sender;
+mod sorter;
 mod staged;
 mod stager;
 

@@ -10,9 +10,10 @@ use hence_causal::Stamp;
 use hence_lattice::{Adds, Count, Json, Kind, Order, Span};
 
 use super::json::GOES_ON;
+use super::sorter::Sorter;
 use super::staged::{Union, field_of, take_keeping};
 use crate::engine::pack::{Packed, put_chunk};
-use crate::engine::{Cell, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, Run, Sink};
+use crate::engine::{Cell, Engine, Fault, Mode, Reader, Result, RowKey, RowKeyBuf, Rows, Run, Sink};
 use crate::layout::collection::{HEAD_BYTES, HeadBuilder};
 use crate::layout::feed::combine::Entry;
 use crate::layout::feed::{FragmentWriter, Head, take_entry};
@@ -24,6 +25,7 @@ type Visitor<'v> = dyn FnMut(&[u8], Cell) -> Result<()> + 'v;
 
 /// Prepares the keys of some staged runs.
 pub struct Preparer<'a> {
+    engine: &'a Engine,
     runs: &'a [Arc<Run>],
     /// Stands for the stamp of the import's record.
     stamp: Stamp,
@@ -39,10 +41,11 @@ pub struct Preparer<'a> {
 
 impl<'a> Preparer<'a> {
     /// `runs` are those that the unions given to [`Preparer::key`] go through.
-    pub fn new(runs: &'a [Arc<Run>], stamp: Stamp, max_buffer_bytes: usize) -> Preparer<'a> {
+    pub fn new(engine: &'a Engine, runs: &'a [Arc<Run>], stamp: Stamp) -> Preparer<'a> {
         let adds = postcard::to_stdvec(&Adds::only(stamp)).expect("stamps serialize");
         let (buffer, feed) = Default::default();
-        Preparer { runs, stamp, adds, buffer, max_buffer_bytes, is_buffered: false, feed }
+        let max_buffer_bytes = engine.sizes.table as usize / 8;
+        Preparer { engine, runs, stamp, adds, buffer, max_buffer_bytes, is_buffered: false, feed }
     }
 
     /// Writes the rows of the key that `union` stands at, and moves past it.
@@ -143,29 +146,20 @@ impl<'a> Preparer<'a> {
         Ok(())
     }
 
-    /// It is sorted in memory, which holds at most twice what it keeps.
     fn ranked_feed(&mut self, union: &mut Union, head: RowKey, keep: u64, sink: &mut Sink) -> Result<()> {
-        let (mut entries, reader) = (Vec::new(), Reader::new(Rows::default(), Mode::Scan));
-        let cut = |entries: &mut Vec<Entry>| {
-            entries.sort_by(|a, b| b.cmp(a));
-            entries.truncate(keep as usize);
-        };
+        let mut sorter = Sorter::new(self.engine, head.place, keep, self.max_buffer_bytes);
+        let reader = Reader::new(Rows::default(), Mode::Scan);
         elements(union, head, &[], &mut |_, part| {
             each_entry(part, |entry| {
-                if entries.len() as u64 == 2 * keep {
-                    cut(&mut entries);
-                }
-                entries.push(Entry(match entry {
+                sorter.add(Entry(match entry {
                     Cell::Inline(entry) => Bytes::copy_from_slice(entry),
                     Cell::Blob(blob) => reader.read_blob(blob, head.place)?,
                     Cell::Tombstone => return Err(Fault::Malformed),
-                }));
-                Ok(())
+                }))
             })
         })?;
-        cut(&mut entries);
-        self.feed.begin(head, Head::exactly(entries.len() as u64, Order::Ranked));
-        entries.iter().try_for_each(|entry| self.feed.push(&entry.0, sink))?;
+        self.feed.begin(head, Head::exactly(sorter.kept(), Order::Ranked));
+        sorter.finish(&mut |entry| self.feed.push(entry, sink))?;
         self.feed.flush(sink)
     }
 

@@ -458,8 +458,7 @@ fn prepare_step(
     parallelism: Parallelism,
 ) -> Result<()> {
     let (done, slices) = write_step(engine, runs, unprepared, parallelism, |mut union, sink| {
-        let mut preparer =
-            Preparer::new(runs, Imports::provisional_stamp(id), engine.sizes.table as usize / 8);
+        let mut preparer = Preparer::new(engine, runs, Imports::provisional_stamp(id));
         while union.row().is_some() {
             preparer.key(&mut union, sink)?;
         }
