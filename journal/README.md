@@ -181,6 +181,7 @@ Begin with the first two.
 | [moving-a-large-cache](moving-a-large-cache.md) | Whole records until the keys are listed, so that a change of relay takes no long step |
 | [caches-in-a-fleet](caches-in-a-fleet.md) | Shards by relays, waiting for a cache that lags, and why dropping busy keys and patching feeds lost |
 | [ordered-feeds](ordered-feeds.md) | The order in each append and read, so that a feed needs no migration, and why a raised `keep` needs a log |
+| [sharing-a-busy-keys-log](sharing-a-busy-keys-log.md) | Workers share what reads have worked out about a busy key, and a read stops when its effort runs out |
 | [fan-out-or-merge](fan-out-or-merge.md) | Timelines with no fan-out, merged through a dense table, and why Murmurline still fans out |
 | [caches-at-the-peak](caches-at-the-peak.md) | A synthetic fleet round one cache and one relay; sender threads, fewer packets and paced moves |
 | [shards](shards.md) | Dividing the keys among relays, and what still grows too fast in simulated fleets |

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Write};
+use hence_lattice::{Family, Key, Kind, Op, Origin, Record, Selector, Span, Write};
 use hence_wire::message::read::Want;
 
+use crate::effort::Effort;
 use crate::engine::pack::{begin_frame, end_frame};
 use crate::engine::{Cell, Engine, MemoryDisk, Mode, Reader, Rows, Version};
 use crate::export::{Export, Ingest};
 use crate::fold::{Backlog, fold};
-use crate::history::History;
+use crate::history::{History, Question};
 use crate::layout;
 
 const ID: &str = "id";
@@ -56,7 +57,10 @@ pub fn rows(choice: u8, values: &[&[u8]]) {
     for selector in selectors {
         let want = Want { key: Key { family, id: ID.into() }, selector };
         for snapshot in [Time::ZERO, Time(2)] {
-            _ = history.read(&reader, &want, Place::of(ID), snapshot, &mut (1 << 20));
+            _ = history.read(
+                Question { reader: &reader, want: &want, snapshot, effort: &Effort::unlimited() },
+                &mut (1 << 20),
+            );
         }
     }
     if let Ok(mut export) = Export::new(&engine, version.rows(), backlog()) {

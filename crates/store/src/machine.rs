@@ -228,7 +228,7 @@ impl Store {
     fn turn(&mut self, io: &mut dyn Io) -> Result<Moment> {
         let now = io.now();
         while let Some(done) = self.workers.finished(now) {
-            if !matches!(done, Ok(Done::Read { .. } | Done::Batch(_))) {
+            if !matches!(done, Ok(Done::Read(_) | Done::Unfinished(_) | Done::Batch(_))) {
                 self.next_full_turn = now;
             }
             match done? {
@@ -272,9 +272,9 @@ impl Store {
                         io,
                     );
                 }
-                Done::Read { get, is_large } => self.server.finished(get, is_large, &self.uplink, io),
+                Done::Read(finished) => self.server.finished(finished, &self.uplink, io),
                 Done::Batch(gets) => self.server.batch_finished(gets, &self.uplink, io),
-                Done::FoundLarge(rest) => self.server.found_large(rest, &mut self.workers, &self.uplink, io),
+                Done::Unfinished(rest) => self.server.unfinished(rest, &mut self.workers, &self.uplink, io),
                 Done::Scrubbed(pass) => {
                     let map = self.uplink.map().expect("the engine was opened with one");
                     self.scrub.stepped(pass, map.settings.scrub_rest, now);
@@ -328,6 +328,7 @@ impl Store {
         let pressure = Pressure {
             share: space.map_or(0.0, hence_wire::Space::share),
             taken: self.space.taken(),
+            full_at: space.map_or(u64::MAX, |space| (space.capacity as f64 * hence_wire::Space::FULL) as u64),
             is_crowded: self.compactor.is_behind(engine),
         };
         let next = next.min(replica.poll(self.uplink.pulse(), pressure, &mut self.workers, io));
@@ -413,11 +414,11 @@ impl Machine for Store {
                 }
                 let get = Get::new(from, id, query, time_left, io.now());
                 match replica {
-                    Some(_) => self.server.receive(get, &self.uplink, io),
-                    None => get.refuse(Unable::NotHere, io),
+                    Some(_) => self.server.receive(get, &mut self.workers, &self.uplink, io),
+                    None => get.refuse(Unable::NotHere, &mut self.workers, io),
                 }
             }
-            (Message::Read(Read::Cancel(id)), _) => self.server.cancel(from, id),
+            (Message::Read(Read::Cancel(id)), _) => self.server.cancel(from, id, &mut self.workers),
             (Message::Publish(message), Some(replica)) => replica.publish(message, io),
             (Message::Survey(message), _) => self.survey(from, message, io),
             (Message::Archive(message), _) => self.backup_tasks.receive(from, message, io),
@@ -494,6 +495,7 @@ impl Machine for Store {
             report.gauges.extend(effort.map(|effort| ("busy_ratio".into(), effort.busy)));
             report.gauges.push(("damages".into(), self.damages.into()));
             report.gauges.push(("scrubs".into(), self.scrub.passes as f64));
+            report.gauges.push(("waiting_reads_bytes".into(), self.server.waiting_bytes() as f64));
             let in_batches = self.server.batches.keys_read;
             report.gauges.push(("keys_read".into(), (self.server.keys_read + in_batches) as f64));
             report.gauges.push(("keys_read_in_batches".into(), in_batches as f64));

@@ -17,7 +17,7 @@ use crate::compaction::Compacted;
 use crate::engine::{Pass, Result};
 use crate::import::{Parallelism, Staged};
 use crate::replica::{Ingested, Reread, Written};
-use crate::serve::{Get, Rest};
+use crate::serve::{Finished, Get, Rest};
 use crate::space::Measurement;
 use crate::survey::Paged;
 
@@ -35,7 +35,8 @@ pub enum Lane {
     Copy,
     /// Long scans, and freeing memory.
     Bulk,
-    /// Hashing rows for `hence verify`. It has a serving thread's priority, as an operator waits for the answer.
+    /// Hashing rows for `hence verify`, and counting what a fold would write. It has a serving thread's priority, as an operator
+    /// or a writer waits for the answer.
     Compare,
     /// Reads that a request waits for.
     Read,
@@ -65,8 +66,9 @@ const NICENESS: i32 = 5;
 /// On a full machine, a copying thread then takes about a twentieth of a core, and gets through about 10 MB a second.
 const MAX_SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
 
-/// The threads of [`Lane::Read`].
+/// The threads of [`Lane::Read`], and of [`Lane::LargeRead`].
 pub const READ_THREADS: usize = 8;
+pub const LARGE_THREADS: usize = 2;
 
 /// The serving thread cannot keep more of [`Lane::Batch`] busy.
 const MAX_BATCH_THREADS: usize = 4;
@@ -85,7 +87,7 @@ const THREADS: [(&str, usize); 9] = [
     ("store-bulk", 2),
     ("store-compare", 2),
     ("store-read", READ_THREADS),
-    ("store-large", 2),
+    ("store-large", LARGE_THREADS),
     ("store-batch", MAX_BATCH_THREADS),
 ];
 
@@ -102,13 +104,10 @@ pub enum Done {
     Kept(Peer, Result<()>),
     /// Who has asked for the ids with rows above damage, and some of those.
     Later(Peer, Result<Vec<Text>>),
-    Read {
-        get: Get,
-        is_large: bool,
-    },
+    Read(Finished),
     Batch(Vec<Get>),
-    /// A read that has turned out to belong in [`Lane::LargeRead`].
-    FoundLarge(Box<Rest>),
+    /// A read that is to go on in [`Lane::LargeRead`].
+    Unfinished(Box<Rest>),
     /// The pass, unless it is over.
     Scrubbed(Option<Box<Pass>>),
 }

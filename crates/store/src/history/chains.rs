@@ -15,7 +15,7 @@ const MEMORY_A_BUCKET: usize = 2048;
 const MIN_BUCKETS: usize = 256;
 const MAX_BUCKETS: usize = 1 << 23;
 /// So many touches of one bucket make it worth asking whether they are of one busy key.
-pub const CHECK_EVERY: usize = 1 << u8::BITS;
+const CHECK_EVERY: usize = 1 << u8::BITS;
 /// How many buckets are fetched from memory together.
 const AHEAD: usize = 32;
 
@@ -87,6 +87,7 @@ impl Chains {
     }
 
     /// Makes an empty table with the same seed, for so many touches.
+    #[cfg(test)]
     pub fn sized_for(&self, touches: usize) -> Chains {
         Chains { buckets: vec![[0; 2]; 1 + touches].into(), secret: self.secret }
     }
@@ -127,7 +128,7 @@ impl Chains {
                     |touch: Option<u64>| touch.and_then(|it| u32::try_from(number - it).ok()).unwrap_or(0);
                 touch.back = back_to(old.newest);
                 let other = if touch.tag == old.tag { old.newest_for(!old.tag) } else { old.newest };
-                let count = old.count.wrapping_add(1);
+                let count = ((usize::from(old.count) + 1) % CHECK_EVERY) as u8;
                 self.buckets[bucket] =
                     Bucket { newest: Some(number), count, tag: touch.tag, other_back: back_to(other) }.pack();
                 if count == 0 {

@@ -6,6 +6,7 @@
 //! **A key has no element within its gaps at their time.** That is a fact about its value and not about its rows, so folds and
 //! merges leave it true. For another time, a gap is cut back to leave out each name that may differ between the two.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use hence_causal::{Time, rules};
@@ -13,6 +14,7 @@ use hence_lattice::{Key, Op, Stretch};
 use hence_wire::SecretTable;
 
 use super::read::Changes;
+use crate::effort::{GLANCE, Unfinished};
 
 /// Fewer removed elements than this are quicker to pass over than to keep track of.
 const MIN_REMOVED: usize = 64;
@@ -63,22 +65,20 @@ impl Gaps {
         self.all.truncate(MAX_GAPS_A_KEY);
     }
 
-    /// What is left of them at another time. `changes` must have all the key's changes between the two.
-    pub(super) fn at(&self, time: Time, changes: Changes) -> Gaps {
+    /// What is left of them at another time. `changes` must have all the key's changes between the two. If that time is the
+    /// earlier, none of those may have emptied the key.
+    pub(super) fn at(&self, time: Time, changes: Changes) -> Result<Gaps, Unfinished> {
         let is_removal =
             |op: &Op| matches!(op, Op::Remove(_) | Op::RemoveSeen(..) | Op::AssignField(_, None));
         let between = changes.between(time.min(self.time), time.max(self.time));
-        // Once a key has a date, any write may have emptied it.
-        let is_dated = || changes.between(Time::ZERO, self.time).any(|op| op.date().is_some());
-        if time < self.time && (between.clone().any(|op| matches!(op, Op::Clear)) || is_dated()) {
-            return Gaps::none_at(time);
-        }
+        changes.effort.afford(GLANCE * between.len() * self.all.len())?;
         // An element that was added since is there now, and one that was removed since was there before.
         let may_fill = between.filter(|op| rules::holds(631) && (time < self.time || !is_removal(op)));
         let mut all = Vec::new();
         for Gap { names, removed } in &self.all {
             let within = may_fill.clone().filter_map(Op::element).filter(|name| names.contains(name));
-            let Some((first, last)) = within.clone().min().zip(within.max()) else {
+            let ends = within.map(|name| (name, name)).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+            let Some((first, last)) = ends else {
                 all.push(Gap { names: names.clone(), removed: *removed });
                 continue;
             };
@@ -87,7 +87,7 @@ impl Gaps {
             let halves = [below, above].into_iter().filter(|half| half.ends_after(&half.start));
             all.extend(halves.map(|names| Gap { names, removed: removed.div_ceil(2) }));
         }
-        Gaps { time, all }
+        Ok(Gaps { time, all })
     }
 
     fn removed(&self) -> usize {
@@ -102,6 +102,11 @@ pub struct GapTable(Arc<Mutex<SecretTable<Key, Gaps>>>);
 impl GapTable {
     pub fn lock(&self) -> MutexGuard<'_, SecretTable<Key, Gaps>> {
         self.0.lock().expect("nothing panics while it holds the lock")
+    }
+
+    /// A key's gaps, if they are of one of these times.
+    pub fn within(&self, key: &Key, times: RangeInclusive<Time>) -> Option<Gaps> {
+        self.lock().get(key).filter(|gaps| times.contains(&gaps.time)).cloned()
     }
 
     /// Keeps a key's gaps, unless it has later ones.

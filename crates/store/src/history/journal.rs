@@ -235,24 +235,19 @@ impl Journal {
         link(linked, &mut self.touches[position(linked)..], &self.changes);
     }
 
-    /// Fills an empty journal with copies of another's touches, and shows them to `link` in the same way.
-    pub(super) fn copy<'a>(
-        &mut self,
-        mut touches: impl Iterator<Item = (&'a Touch, &'a Change)>,
-        mut link: impl FnMut(u64, &mut [Touch], &[Change]),
-    ) {
-        loop {
-            let first = self.end();
-            for (touch, change) in touches.by_ref().take(1 << POSITION_BITS) {
-                self.touches.push(Touch { change: self.changes.len() as u16, ..touch.clone() });
-                self.changes.push(Change { before: Size::default(), ..change.clone() });
-            }
-            link(first, &mut self.touches, &self.changes);
-            if self.touches.len() < 1 << POSITION_BITS {
-                return;
-            }
-            self.close();
-        }
+    /// Adds a copy of another journal's touch, and returns its number. Copies are in no order, and must fit in one chunk.
+    pub(super) fn push_copy(&mut self, (touch, change): (&Touch, &Change)) -> u64 {
+        assert!(self.touches.len() + 1 < 1 << POSITION_BITS, "copies fit in one chunk");
+        self.touches.push(Touch { change: self.changes.len() as u16, ..touch.clone() });
+        self.changes.push(change.clone());
+        self.end() - 1
+    }
+
+    /// The memory that it takes apart from its closed chunks, which others share.
+    pub(super) fn own_weight(&self) -> usize {
+        self.closed.len() * size_of::<Chunk>()
+            + size_of_val(&self.touches[..])
+            + size_of_val(&self.changes[..])
     }
 
     /// Ends the chunk that is being filled and frees its buffers, so that all can be let go if no more comes.

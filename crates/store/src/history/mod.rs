@@ -12,38 +12,47 @@
 //! nor to let one go takes any work for each record or key.
 
 mod chains;
+mod excerpt;
 mod gaps;
 mod generation;
 mod journal;
+mod log;
 mod read;
+mod recent;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chains::CHECK_EVERY;
 pub use chains::Chains;
-use gaps::{GapTable, Gaps};
+pub use excerpt::Excerpt;
+use gaps::GapTable;
 pub use generation::Generation;
-use generation::Unlogged;
-use hence_causal::{Time, assert_rule};
+use generation::{Busy, Unlogged};
+use hence_causal::Time;
 use hence_disk::budget;
 use hence_lattice::spans::Spans;
-use hence_lattice::{Key, Kind, Place, Record, Selector, Span};
+use hence_lattice::{Key, Kind, Place, Record, Span};
 use hence_wire::Moment;
-use hence_wire::message::read::{Fill, Unable, Want};
+use hence_wire::message::read::{Fill, Unable};
 use journal::Chunk;
 pub use journal::{Change, Journal, Touch, UNSTAMPED};
+use read::Reading;
 pub use read::Unread;
-use read::{Changes, Memo, Reading};
+pub use recent::Question;
+use recent::{Recent, Touches, is_page};
 
+use crate::effort::Effort;
 use crate::engine::{Mode, Reader, RowKey, Rows, Version};
 use crate::fold::Backlog;
-use crate::layout;
 
 /// A key is busy if it is touched again within so many touches, or soon enough to have this many in its generation.
 const SOON: u64 = 1024;
 const BUSY_TOUCHES: u64 = 512;
+/// A busy map's changes are sorted as they come, for so long after a page of it is read.
+const WANTED_FOR: Duration = Duration::from_secs(10);
+/// How many time slices that may take in one advance. Reads see to the rest.
+const MAX_SLICES_AN_ADVANCE: usize = 8;
 
 /// Roughly what a record takes in memory, until it is in a journal.
 pub fn weigh(record: &Record) -> usize {
@@ -100,8 +109,13 @@ impl History {
     }
 
     pub fn weight(&self) -> usize {
-        let logs: usize = self.older.iter().map(|(generation, _)| generation.logs_weight).sum();
-        logs + self.newest.logs_weight + self.journal.size().weight
+        let logs: usize = self.older.iter().map(|(generation, _)| generation.logs_weight.get()).sum();
+        logs + self.newest.logs_weight.get() + self.journal.size().weight
+    }
+
+    /// The weight of all the records that it has ever taken in, and what their fan-outs add to that.
+    pub fn total(&self) -> u64 {
+        (self.journal.total.weight + self.journal.total.spread) as u64
     }
 
     /// The generation that answers for `span` at `snapshot`.
@@ -141,11 +155,12 @@ impl History {
         self.newest.end = end;
         let held = self.journal.end() - self.oldest().touches.start;
         assert!(held <= u32::MAX.into(), "a chain reaches every touch that is held");
-        sampled.into_iter().for_each(|number| self.keep_up_with(number));
+        let mut slices = MAX_SLICES_AN_ADVANCE;
+        sampled.into_iter().for_each(|number| self.keep_up_with(number, &mut slices));
     }
 
     /// If this touch is of a busy key, does now what the next read of that would have to, so that no read has much.
-    fn keep_up_with(&mut self, number: u64) {
+    fn keep_up_with(&mut self, number: u64, slices: &mut usize) {
         let (touch, change) = self.journal.get(number);
         let previous = number - u64::from(touch.back);
         let is_soon = |since_base: u64| u64::from(touch.back) <= SOON.max(since_base / BUSY_TOUCHES);
@@ -155,37 +170,29 @@ impl History {
             return;
         }
         let key = Key { family: change.family, id: touch.id.clone() };
-        let (place, rows, unlogged) = (Place::of(&key.id), self.newest.rows.clone(), &mut Unlogged::new());
-        let may_count = key.family.kind() == Kind::Set && self.newest.whole.contains(place);
-        if let (changes, Some(memo)) = self.find(&key, Time::MAX, unlogged)
-            && may_count
-        {
+        let (place, rows, end) = (Place::of(&key.id), self.newest.rows.clone(), self.newest.end);
+        let (kind, is_whole) = (key.family.kind(), self.newest.whole.contains(place));
+        let (journal, Some(busy)) = self.find(&key, Time::MAX, &mut Unlogged::new()) else { return };
+        if *slices > 0 && is_whole && (kind == Kind::Set || kind == Kind::Map && end < busy.wanted_until) {
+            *slices -= 1;
             let (reader, head) = (&Reader::new(rows, Mode::Cached), RowKey::head(place, key.family, &key.id));
             // If the rows are cold or damaged, the next read or fold finds that too.
-            let _ = Reading { reader, head, changes, memo }.count_members();
-            self.newest.add_to_logs(CHECK_EVERY * Memo::BYTES_AN_ELEMENT);
+            _ = Touches::Logged(&busy.log).open(journal, &Effort::serving(), |changes, memo| {
+                Reading { reader, head, changes, memo }.keep_up()
+            });
         }
     }
 
-    /// A key's changes in the generation that covers `snapshot`, and its memo if it has many.
-    fn find<'a>(
-        &'a mut self,
-        key: &Key,
-        snapshot: Time,
-        unlogged: &'a mut Unlogged,
-    ) -> (Changes<'a>, Option<&'a mut Memo>) {
-        let older = self.older.iter_mut().rev().map(|(generation, _)| generation);
-        let mut generations = std::iter::once(&mut self.newest).chain(older);
-        let generation =
-            generations.find(|it| it.base <= snapshot).expect("a generation covers the snapshot");
-        let predecessor = generations.next().map(|generation| &*generation);
-        let (own, memo) = generation.find(key, (&self.chains, &self.journal), predecessor, unlogged);
-        (Changes { journal: &self.journal, own }, memo)
+    /// Looks for a key in the generation that covers `snapshot`. See [`Generation::find`].
+    fn find(&mut self, key: &Key, snapshot: Time, unlogged: &mut Unlogged) -> (&Journal, Option<&mut Busy>) {
+        let (generation, predecessor) = covering_mut(&mut self.newest, &mut self.older, snapshot);
+        (&self.journal, generation.find(key, (&self.chains, &self.journal), predecessor, unlogged))
     }
 
     /// Whether the generation that covers `snapshot` has no change to a key, before that or after.
     pub fn is_unchanged(&mut self, key: &Key, snapshot: Time) -> bool {
-        self.find(key, snapshot, &mut Unlogged::new()).0.own.is_empty()
+        let unlogged = &mut Unlogged::new();
+        self.find(key, snapshot, unlogged).1.map_or(unlogged.is_empty(), |busy| !busy.has_touches)
     }
 
     /// Starts loading from memory what reads of these keys will look at first.
@@ -196,69 +203,23 @@ impl History {
         recent.for_each(|number| hence_lattice::prefetch(self.journal.touch(number)));
     }
 
-    /// Reads at a snapshot that it [covers](History::covering). `reader` is on the rows of that generation. `allowance`
-    /// is how many bytes the answer may take, and is reduced by them.
-    pub fn read(
-        &mut self,
-        reader: &Reader,
-        Want { key, selector }: &Want,
-        place: Place,
-        snapshot: Time,
-        allowance: &mut usize,
-    ) -> Result<Fill, Unread> {
-        let &Generation { base, end, .. } =
-            self.covering(snapshot).expect("a generation covers the snapshot");
-        assert_rule!(10, snapshot <= end, "a store answers only up to its frontier");
-        if !layout::fits(&key.id) {
-            return Err(Unread::TooLarge);
-        }
-        let (unlogged, unused) = (&mut Unlogged::new(), &mut Memo::default());
-        let is_page = matches!(selector, Selector::Page { .. } | Selector::PageDown { .. });
-        // Only this generation's changes are at hand to bring them to the snapshot.
-        let known = is_page.then(|| self.gaps.lock().get(key).cloned()).flatten();
-        let known = known.filter(|gaps| (base..=end).contains(&gaps.time));
-        // Any write may have emptied a dated key, so its later gaps say nothing of this snapshot.
-        let known = known.filter(|gaps| {
-            gaps.time <= snapshot || !reader.may_be_dated(RowKey::head(place, key.family, &key.id))
-        });
-        let (Changes { journal, own }, memo) = self.find(key, snapshot, unlogged);
-        let time = |number: &u64| journal.get(*number).1.time();
-        // Most reads see every change.
-        let sees_all = own.last().is_none_or(|last| time(last) <= snapshot);
-        let (seen, later) =
-            own.split_at(if sees_all { own.len() } else { own.partition_point(|it| time(it) <= snapshot) });
-        let since = seen.last().map_or(base, time);
-        let through = later.first().map_or(end.max(snapshot), |number| Time(time(number).0 - 1));
-
-        let (head, changes) = (RowKey::head(place, key.family, &key.id), Changes { journal, own: seen });
-        let reading = Reading { reader, head, changes, memo: memo.unwrap_or(unused) };
-        let mut gaps =
-            known.map_or(Gaps::none_at(snapshot), |gaps| gaps.at(snapshot, Changes { journal, own }));
-        let value = reading.value(selector, &mut gaps, allowance).map_err(|unread| match unread {
-            Unread::Fault(fault) => Unread::Fault(fault.at(place)),
-            other => other,
-        })?;
-        self.gaps.keep(key, gaps);
-        Ok(Fill { value, since, through })
-    }
-
-    /// A history that answers as this one does at a snapshot that it covers, but only for these keys. It is for another
-    /// thread.
-    pub fn excerpt<'a>(&mut self, keys: impl Iterator<Item = &'a Key>, snapshot: Time) -> History {
-        let mut numbers = Vec::new();
-        for key in BTreeSet::from_iter(keys) {
-            numbers.extend_from_slice(self.find(key, snapshot, &mut Unlogged::new()).0.own);
-        }
-        // Unlike the unstable sort, this merges stretches that are in order.
-        numbers.sort();
-        let (mut journal, mut chains) = (Journal::default(), self.chains.sized_for(numbers.len()));
-        journal
-            .copy(numbers.into_iter().map(|number| self.journal.get(number)), |first, touches, changes| {
-                chains.link(first, touches, changes, &mut Vec::new())
-            });
-        let own = self.covering(snapshot).expect("a generation covers the snapshot");
-        let newest = Generation::new(own.rows.clone(), (own.base, own.end), Spans::default(), &journal);
-        History { journal, chains, gaps: self.gaps.clone(), older: VecDeque::new(), newest }
+    /// Reads at a snapshot that it [covers](History::covering). `allowance` is how many bytes the answer may take, and is
+    /// reduced by them.
+    pub fn read(&mut self, question: Question, allowance: &mut usize) -> Result<Fill, Unread> {
+        let History { journal, chains, gaps: table, older, newest } = self;
+        let (frontier, unlogged) = (newest.end, &mut Unlogged::new());
+        let (generation, predecessor) = covering_mut(newest, older, question.snapshot);
+        let (base, end) = (generation.base, generation.end);
+        let touches = match generation.find(&question.want.key, (chains, journal), predecessor, unlogged) {
+            Some(busy) => {
+                if is_page(&question.want.selector) {
+                    busy.wanted_until = frontier + WANTED_FOR;
+                }
+                Touches::Logged(&busy.log)
+            }
+            None => Touches::Few(unlogged),
+        };
+        Recent { base, end, journal, touches, table, earlier_gaps: None }.read(question, allowance)
     }
 
     /// Begins a generation on the rows of a fold up to `base`.
@@ -270,14 +231,23 @@ impl History {
     }
 
     /// Brings gaps up to the base of the next generation. One is dropped unless this generation answers for its key as far as
-    /// that, which it does not for an import: the journal lacks those writes.
+    /// that, which it does not for an import: the journal lacks those writes. One that has not been used for very many changes goes too.
     fn carry_gaps(&mut self, base: Time, whole: &Spans) {
-        let all = std::mem::take(&mut *self.gaps.lock());
+        let (all, effort) = (std::mem::take(&mut *self.gaps.lock()), &Effort::serving());
         for (key, gaps) in all {
             let (place, times) = (Place::of(&key.id), self.newest.base..=self.newest.end);
             let is_whole = whole.contains(place) && self.newest.whole.contains(place);
-            if is_whole && times.contains(&gaps.time) && times.contains(&base) {
-                let gaps = gaps.at(gaps.time.max(base), self.find(&key, Time::MAX, &mut Unlogged::new()).0);
+            if !is_whole || !times.contains(&gaps.time) || !times.contains(&base) {
+                continue;
+            }
+            if gaps.time >= base {
+                self.gaps.keep(&key, gaps);
+                continue;
+            }
+            let unlogged = &mut Unlogged::new();
+            let (journal, busy) = self.find(&key, Time::MAX, unlogged);
+            let touches = busy.map_or(Touches::Few(unlogged), |busy| Touches::Logged(&busy.log));
+            if let Ok(Ok(gaps)) = touches.open(journal, effort, |changes, _| gaps.at(base, changes)) {
                 self.gaps.keep(&key, gaps);
             }
         }
@@ -316,4 +286,15 @@ impl History {
         let (generation, _) = self.older.pop_front_if(|_| old)?;
         Some(Expired(generation, self.journal.forget_before(self.oldest().touches.start)))
     }
+}
+
+/// The generation that covers `snapshot`, and the one before it.
+fn covering_mut<'a>(
+    newest: &'a mut Generation,
+    older: &'a mut VecDeque<(Generation, Moment)>,
+    snapshot: Time,
+) -> (&'a mut Generation, Option<&'a Generation>) {
+    let mut generations = std::iter::once(newest).chain(older.iter_mut().rev().map(|(it, _)| it));
+    let generation = generations.find(|it| it.base <= snapshot).expect("a generation covers the snapshot");
+    (generation, generations.next().map(|it| &*it))
 }

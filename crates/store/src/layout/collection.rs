@@ -23,6 +23,8 @@ const ELEMENTS_A_LOOKUP: u64 = 128;
 const BYTES_A_LOOKUP: u64 = 16 << 10;
 /// Fewer lookups than this are always made, as their blocks can be fetched together.
 const MIN_LOOKUPS_A_SCAN: u64 = 8;
+/// The names of fewer deltas than this stay in the processor's cache while they are sorted.
+const MANY_DELTAS: usize = 1024;
 /// One insert's stamp.
 const ADDS_BYTES: usize = 10;
 
@@ -311,7 +313,7 @@ pub fn fold<T: Element>(
     let mut inline = pairs(Packed(&old.inline));
     let mut next = inline.next().transpose()?;
     let (mut changes, mut contested) = (Vec::new(), Vec::new());
-    deltas.sort_by_key(|delta| delta.op.element());
+    sort_by_element(&mut deltas);
     let (mut elements, mut scanned) = (by_element(&deltas), old.scan_for(reader, &deltas)?);
     let needs_lookups = !old.is_small() && scanned.is_none();
     loop {
@@ -366,6 +368,18 @@ pub fn fold<T: Element>(
         })?;
     }
     Ok(contested)
+}
+
+/// Each element's stay in order. Very many go by the first bytes of their names, as to look at a name is a trip to memory.
+fn sort_by_element(deltas: &mut [Delta]) {
+    if deltas.len() < MANY_DELTAS {
+        return deltas.sort_by_key(|delta| delta.op.element());
+    }
+    deltas.sort_by_cached_key(|delta| {
+        let (name, mut start) = (name_of(&[*delta]), [0; 16]);
+        start.iter_mut().zip(name).for_each(|(to, from)| *to = *from);
+        (u128::from_be_bytes(start), name.len().min(start.len()), name.get(start.len()..).unwrap_or(&[]))
+    });
 }
 
 /// Groups deltas that are in order of element.

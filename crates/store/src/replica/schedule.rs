@@ -39,7 +39,7 @@ impl Unfolded {
     /// Measures the records of the newest generation, if there is one.
     pub fn of(newest: Option<&Generation>, settings: &Settings, memory_bytes: u64) -> Unfolded {
         Unfolded {
-            share: newest.map_or(0.0, |it| it.weight as f64 / memory_bytes as f64),
+            share: newest.map_or(0.0, |it| it.memory() as f64 / memory_bytes as f64),
             span: newest.map_or(Duration::ZERO, |it| it.end.since(it.base)),
             longest_period: settings.history / PERIODS_A_HISTORY,
         }

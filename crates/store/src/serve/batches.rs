@@ -8,12 +8,14 @@
 
 use std::sync::Arc;
 
+use hence_causal::Time;
 use hence_lattice::Place;
 use hence_wire::message::read::{Unable, Want};
 
-use super::{Attempt, Get, INLINE_BYTES, read, span_of};
-use crate::engine::{Engine, FETCH_ROUNDS, Mode, Reader, Result};
-use crate::history::History;
+use super::{Attempt, Get, INLINE_BYTES, attempt, is_unread, span_of};
+use crate::effort::Effort;
+use crate::engine::{Engine, FETCH_ROUNDS, Mode, Reader, Result, Rows};
+use crate::history::{Excerpt, Generation, Question};
 use crate::replica::Replica;
 use crate::workers::{Done, Lane, Workers};
 
@@ -37,7 +39,10 @@ struct Batch {
     gets: Vec<Get>,
     keys: usize,
     engine: Arc<Engine>,
-    history: History,
+    rows: Rows,
+    /// The base and the end of its generation.
+    times: (Time, Time),
+    excerpt: Excerpt,
 }
 
 impl Get {
@@ -76,7 +81,7 @@ impl Batches {
         let (snapshot, wants) = (get.query.snapshot, &get.query.wants);
         let (history, load) = replica.serving(snapshot)?;
         let generation = history.covering(snapshot)?;
-        if self.open.as_ref().is_some_and(|batch| !batch.history.newest.has_same_rows_and_times(generation)) {
+        if self.open.as_ref().is_some_and(|batch| !batch.answers_as(generation)) {
             return None;
         }
         history.prefetch(wants.iter().map(|want| &want.key));
@@ -89,8 +94,10 @@ impl Batches {
         }
         wants.iter().for_each(|want| load.count(Place::of(&want.key.id)));
         if self.open.is_none() {
-            let history = history.excerpt(std::iter::empty(), snapshot);
-            self.open = Some(Batch { gets: Vec::new(), keys: 0, engine: replica.engine().clone(), history });
+            let &Generation { ref rows, base, end, .. } = history.covering(snapshot)?;
+            let (rows, times, excerpt) = (rows.clone(), (base, end), history.excerpt(snapshot));
+            let engine = replica.engine().clone();
+            self.open = Some(Batch { gets: Vec::new(), keys: 0, engine, rows, times, excerpt });
         }
         Some(())
     }
@@ -119,29 +126,31 @@ impl Batches {
     }
 }
 
-fn is_unread<T>(result: &Result<T, Unable>) -> bool {
-    matches!(result, Err(Unable::Deferred))
-}
-
 impl Batch {
+    /// Whether both would answer alike for a key that has no change.
+    fn answers_as(&self, generation: &Generation) -> bool {
+        self.times == (generation.base, generation.end) && self.rows.is_clone_of(&generation.rows)
+    }
+
     fn read(&mut self) -> Result<()> {
         self.gets.iter_mut().for_each(|get| get.results.resize(get.query.wants.len(), Err(Unable::Deferred)));
-        let mut reader = Reader::new(self.history.newest.rows.clone(), Mode::Cached);
+        let mut reader = Reader::new(self.rows.clone(), Mode::Cached);
         let mut allowance = INLINE_BYTES;
         for round in 0.. {
             for Get { query, results, .. } in &mut self.gets {
                 for (want, result) in query.wants.iter().zip(results).filter(|(_, it)| is_unread(it)) {
-                    match read(
-                        &self.engine,
-                        &mut self.history,
-                        &reader,
+                    let question = Question {
+                        reader: &reader,
                         want,
-                        query.snapshot,
-                        &mut allowance,
-                    )? {
+                        snapshot: query.snapshot,
+                        effort: &Effort::serving(),
+                    };
+                    match attempt(&self.engine, &mut allowance, |left| {
+                        self.excerpt.read(None, question, left)
+                    })? {
                         Attempt::Done(done) => *result = done,
                         Attempt::Cold => {}
-                        Attempt::TooLarge => return Ok(()),
+                        Attempt::TooLarge | Attempt::Unfinished => return Ok(()),
                     }
                 }
             }

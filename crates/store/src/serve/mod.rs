@@ -2,29 +2,34 @@
 //!
 //! The serving thread answers what it can from memory, and notes what the rest needs of the disk. A
 //! worker then has all of that read at once, and finishes the message. Reads wait for the thread, and
-//! then for the workers, in a [`FairQueue`] each. A long read gives up the thread after each time slice.
+//! then for the workers, in fair queues that are bounded in bytes. A long read gives up the thread after each time slice, and a
+//! worker after each [`Effort`].
 //! A read that is cancelled or past its deadline is dropped, or a queue of reads that nobody wants could make all new ones late.
 
 mod batches;
+mod rest;
+mod waiting;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
-use hence_causal::{Reached, Time};
+use hence_causal::Reached;
 use hence_follow::Uplink;
 use hence_lattice::{Place, Span};
-use hence_wire::flow::{FairQueue, Flow, Resource, Timing, Wait};
+use hence_wire::flow::{Flow, Resource, Timing, Wait};
 use hence_wire::message::read::{Fill, Query, Read, Unable, Want};
 use hence_wire::{Address, Io, Moment, Peer};
 
 pub use batches::{Batches, FLOOD_KEYS};
+pub use rest::{Finished, Rest};
+use waiting::Waiting;
 
+use crate::effort::Effort;
 use crate::engine::{Engine, FETCH_ROUNDS, Fault, Mode, Reader, Result};
-use crate::history::{History, Unread};
-use crate::ration::{LARGE_BYTES, Ration, SMALL_BYTES, Spent};
+use crate::history::{Excerpt, History, Question, Unread};
+use crate::ration::Ration;
 use crate::replica::Replica;
-use crate::workers::{Done, Lane, READ_THREADS, Workers};
+use crate::workers::{LARGE_THREADS, READ_THREADS, Workers};
 
 /// How long a read waits for the frontier.
 const HOLD: Duration = Duration::from_millis(150);
@@ -34,12 +39,16 @@ const HOPELESS: Duration = Duration::from_secs(2);
 const MAX_WAITING: usize = 4096;
 /// The most large reads that wait for their workers.
 const MAX_LARGE: usize = 512;
+/// Each queue may take this part of the store's memory, or else this many bytes.
+const QUEUE_SHARE: usize = 16;
+const MIN_QUEUE_BYTES: usize = 8 << 20;
 /// How long reads and the ledgers' records keep the thread from each other, and one read from the others.
 pub const TIME_SLICE: Duration = Duration::from_millis(1);
 /// What a flow is charged for a key that is read in a batch.
 const MICROS_A_KEY: u64 = 2;
 /// The workers have a second read each to go on to, and the rest wait where the order is fair.
 const MAX_WITH_WORKERS: usize = 2 * READ_THREADS;
+const MAX_WITH_LARGE_WORKERS: usize = LARGE_THREADS + 1;
 /// What the serving thread reads for one message. A worker reads the rest.
 const INLINE_BYTES: usize = 256 << 10;
 /// So many wants begin their trips to memory together.
@@ -62,6 +71,10 @@ pub struct Get {
     results: Vec<Result<Fill, Unable>>,
     /// The places of those that are left to a worker.
     slow: Vec<usize>,
+    /// The changes of the first of those.
+    excerpt: Option<Box<Excerpt>>,
+    /// The memory that its wants and their results take, apart from values.
+    wants_weight: usize,
     /// How many more bytes the serving thread may read for it, and whether a value has been over that.
     allowance: usize,
     has_overflowed: bool,
@@ -73,7 +86,13 @@ pub struct Get {
 
 impl Get {
     pub fn new(from: Peer, id: u64, query: Query, time_left: Duration, now: Moment) -> Get {
+        let weigh = |want: &Want| {
+            let names = want.key.id.len() + want.selector.name().map_or(0, |name| name.len());
+            size_of::<(Want, Result<Fill, Unable>)>() + names
+        };
         Get {
+            wants_weight: query.wants.iter().map(weigh).sum(),
+            excerpt: None,
             from,
             id,
             results: Vec::with_capacity(query.wants.len()),
@@ -90,11 +109,37 @@ impl Get {
         }
     }
 
+    /// Roughly the memory that it takes.
+    fn weight(&self) -> usize {
+        let values = INLINE_BYTES - self.allowance;
+        size_of::<Get>() + self.wants_weight + values + self.excerpt.as_ref().map_or(0, |it| it.weight())
+    }
+
     /// Answers what it has no result for with the reason.
-    pub fn refuse(mut self, why: Unable, io: &mut dyn Io) {
+    pub fn refuse(mut self, why: Unable, workers: &mut Workers, io: &mut dyn Io) {
+        self.drop_excerpt(workers);
         self.results.resize(self.query.wants.len(), Err(why));
-        self.slow.iter().for_each(|&place| self.results[place] = Err(why));
+        self.results.iter_mut().filter(|result| is_unread(result)).for_each(|result| *result = Err(why));
         self.answer(None, io);
+    }
+
+    fn drop_excerpt(&mut self, workers: &mut Workers) {
+        if let Some(excerpt) = self.excerpt.take().filter(|excerpt| excerpt.shares_records()) {
+            workers.discard(excerpt);
+        }
+    }
+
+    /// Adds its slow wants to its excerpt until the time slice ends. Returns whether that has them all.
+    fn take_excerpt(&mut self, history: &mut History, slice_ends: Moment, io: &dyn Io) -> bool {
+        let Query { snapshot, ref wants, .. } = self.query;
+        let excerpt = self.excerpt.get_or_insert_with(|| history.excerpt(snapshot).into());
+        for (at, some) in self.slow[excerpt.len()..].chunks(WANTS_AHEAD).enumerate() {
+            if at > 0 && io.now() >= slice_ends {
+                return false;
+            }
+            some.iter().for_each(|&index| excerpt.add(history, &wants[index], snapshot));
+        }
+        true
     }
 
     fn answer(self, store: Option<Address>, io: &mut dyn Io) {
@@ -106,20 +151,35 @@ impl Get {
         );
     }
 
-    fn dequeue(&mut self, now: Moment) {
-        self.queued += now.since(self.enqueued);
+    /// Notes the end of a wait. Returns why it is no longer worth reading, if it is not.
+    fn dequeue(&mut self, now: Moment, uplink: &Uplink, io: &dyn Io) -> Option<Unable> {
+        self.queued += now.since(std::mem::replace(&mut self.enqueued, now));
+        let is_backed_up = || (io.backlog(self.from) >= MAX_BACKLOG).then(|| overloaded(uplink));
+        (now > self.deadline).then_some(Unable::Behind).or_else(is_backed_up)
     }
+}
+
+fn is_unread<T>(result: &Result<T, Unable>) -> bool {
+    matches!(result, Err(Unable::Deferred))
+}
+
+/// The reads of one lane of workers.
+#[derive(Default)]
+struct Line {
+    waiting: Waiting<Box<Rest>>,
+    with_workers: usize,
 }
 
 #[derive(Default)]
 pub struct Server {
-    /// The reads that may be ahead of the frontier, in order of arrival.
+    /// The reads that may be ahead of the frontier, in order of arrival, and what they weigh.
     held: VecDeque<Get>,
-    for_thread: FairQueue<Get>,
-    for_workers: FairQueue<Box<Rest>>,
-    /// How many reads are in [`Lane::Read`], and in [`Lane::LargeRead`].
-    with_workers: usize,
-    large: usize,
+    held_bytes: usize,
+    for_thread: Waiting<Get>,
+    small: Line,
+    large: Line,
+    /// What each of those four queues may hold.
+    max_queue_bytes: usize,
     ration: Ration,
     pub batches: Batches,
     /// Called for each key that is read, so that a simulation can charge for it.
@@ -129,26 +189,66 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn receive(&mut self, get: Get, uplink: &Uplink, io: &mut dyn Io) {
-        if self.held.len() < MAX_WAITING && io.backlog(get.from) < MAX_BACKLOG {
+    pub fn receive(&mut self, get: Get, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
+        if self.held.len() < MAX_WAITING && self.held_bytes <= self.max_queue_bytes.max(MIN_QUEUE_BYTES) {
+            self.held_bytes += get.weight();
             self.held.push_back(get);
         } else {
-            get.refuse(overloaded(uplink), io);
+            get.refuse(overloaded(uplink), workers, io);
         }
     }
 
+    /// The memory of the reads that wait.
+    pub fn waiting_bytes(&self) -> usize {
+        self.held_bytes + self.for_thread.bytes() + self.small.waiting.bytes() + self.large.waiting.bytes()
+    }
+
     /// Drops a read, unless a worker has it.
-    pub fn cancel(&mut self, from: Peer, id: u64) {
-        let is_other = |get: &Get| (get.from, get.id) != (from, id);
-        self.held.retain(is_other);
-        self.for_thread.retain(is_other);
-        self.for_workers.retain(|rest| is_other(&rest.get));
+    pub fn cancel(&mut self, from: Peer, id: u64, workers: &mut Workers) {
+        let is_it = |get: &Get| (get.from, get.id) == (from, id);
+        if let Some(get) = self.held.iter().position(is_it).and_then(|at| self.held.remove(at)) {
+            self.held_bytes -= get.weight();
+        }
+        let rests = [&mut self.small, &mut self.large].map(|line| line.waiting.remove(|it| is_it(&it.get)));
+        let gets = rests.into_iter().flatten().map(|rest| rest.get).chain(self.for_thread.remove(is_it));
+        gets.for_each(|mut get| get.drop_excerpt(workers));
     }
 
     /// Answers a read that a worker has finished.
-    pub fn finished(&mut self, get: Get, is_large: bool, uplink: &Uplink, io: &mut dyn Io) {
-        *(if is_large { &mut self.large } else { &mut self.with_workers }) -= 1;
+    pub fn finished(&mut self, finished: Finished, uplink: &Uplink, io: &mut dyn Io) {
+        let Finished { get, is_large, rationed_bytes } = finished;
+        self.take_back(&get, is_large, io.now());
+        if rationed_bytes > 0 {
+            self.ration.spend(get.query.flow, rationed_bytes, io.now());
+        }
         get.answer(uplink.address(), io);
+    }
+
+    /// Takes back a read that has more to do than a worker gives it at once. It goes on as a large one.
+    pub fn unfinished(
+        &mut self,
+        mut rest: Box<Rest>,
+        workers: &mut Workers,
+        uplink: &Uplink,
+        io: &mut dyn Io,
+    ) {
+        self.take_back(&rest.get, rest.is_large, io.now());
+        rest.get.enqueued = io.now();
+        if std::mem::replace(&mut rest.is_large, true) {
+            self.large.waiting.push_front(rest.get.query.flow, rest.weight(), rest);
+        } else {
+            self.leave_to_workers(rest, workers, uplink, io);
+        }
+    }
+
+    /// What a large read takes is known only afterwards, so its flow pays then.
+    fn take_back(&mut self, get: &Get, is_large: bool, now: Moment) {
+        if is_large {
+            self.large.with_workers -= 1;
+            self.large.waiting.charge(get.query.flow, now.since(get.enqueued).as_micros() as u64);
+        } else {
+            self.small.with_workers -= 1;
+        }
     }
 
     /// Answers the reads of a batch, or queues them again.
@@ -158,15 +258,14 @@ impl Server {
         for get in gets {
             match get.is_read_alone {
                 false => get.answer(address, io),
-                true => self.for_thread.push_front(get.query.flow, Get { enqueued: io.now(), ..get }),
+                true => self.put_back(get, io.now()),
             }
         }
     }
 
-    /// Takes back a read that a worker has found to be large.
-    pub fn found_large(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
-        self.with_workers -= 1;
-        self.read_large(rest, workers, uplink, io);
+    /// Has the serving thread go on with a read in its flow's next turn.
+    fn put_back(&mut self, get: Get, now: Moment) {
+        self.for_thread.push_front(get.query.flow, get.weight(), Get { enqueued: now, ..get });
     }
 
     /// Reads for one time slice. Returns when it next has something to do.
@@ -178,21 +277,25 @@ impl Server {
         io: &mut dyn Io,
     ) -> Result<Moment> {
         let slice_ends = io.now() + TIME_SLICE;
-        let next = self.release_held(replica, uplink, io);
+        self.max_queue_bytes = MIN_QUEUE_BYTES.max(replica.memory() / QUEUE_SHARE);
+        let next = self.release_held(replica, workers, uplink, io);
         let outcome = self.read_until(slice_ends, replica, workers, uplink, io);
         self.batches.flush(workers);
         outcome?;
-        while self.with_workers < MAX_WITH_WORKERS
-            && let Some(mut rest) = self.for_workers.pop()
-        {
-            rest.get.dequeue(io.now());
-            if io.now() > rest.get.deadline {
-                rest.get.refuse(Unable::Behind, io);
-                continue;
+        for (line, most) in [(&mut self.small, MAX_WITH_WORKERS), (&mut self.large, MAX_WITH_LARGE_WORKERS)] {
+            while line.with_workers < most
+                && let Some(mut rest) = line.waiting.pop()
+            {
+                let (flow, now) = (rest.get.query.flow, io.now());
+                if let Some(why) = rest.get.dequeue(now, uplink, io) {
+                    rest.get.refuse(why, workers, io);
+                    continue;
+                }
+                rest.is_rationed |= rest.is_large && self.ration.allows(flow, now);
+                line.waiting.charge(flow, rest.get.slow.len() as u64);
+                line.with_workers += 1;
+                rest.hand_to(workers);
             }
-            self.for_workers.charge(rest.get.query.flow, rest.get.slow.len() as u64);
-            self.with_workers += 1;
-            rest.hand_to(workers);
         }
         Ok(if self.for_thread.is_empty() { next } else { io.now() })
     }
@@ -212,10 +315,9 @@ impl Server {
             && let Some(mut get) = self.for_thread.pop()
         {
             let (flow, keys) = (get.query.flow, get.query.wants.len() as u64);
-            get.dequeue(began);
             get.reached = replica.reached;
-            if began > get.deadline {
-                get.refuse(Unable::Behind, io);
+            if let Some(why) = get.dequeue(began, uplink, io) {
+                get.refuse(why, workers, io);
                 continue;
             }
             match if is_flooded { self.batches.offer(get, replica, workers) } else { Some(get) } {
@@ -230,7 +332,13 @@ impl Server {
     }
 
     /// Queues the reads that the frontier has reached, and those that have waited long enough for it.
-    fn release_held(&mut self, replica: &Replica, uplink: &Uplink, io: &mut dyn Io) -> Moment {
+    fn release_held(
+        &mut self,
+        replica: &Replica,
+        workers: &mut Workers,
+        uplink: &Uplink,
+        io: &mut dyn Io,
+    ) -> Moment {
         let (now, mut next) = (io.now(), Moment::NEVER);
         for _ in 0..self.held.len() {
             let Some(mut get) = self.held.pop_front() else { break };
@@ -247,9 +355,10 @@ impl Server {
                 continue;
             }
             get.enqueued = now;
-            self.for_thread.push_back(flow, get);
-            if self.for_thread.len() > MAX_WAITING {
-                self.for_thread.evict().into_iter().for_each(|get| get.refuse(overloaded(uplink), io));
+            self.held_bytes -= get.weight();
+            self.for_thread.push_back(flow, get.weight(), get);
+            while let Some(get) = self.for_thread.evict(MAX_WAITING, self.max_queue_bytes) {
+                get.refuse(overloaded(uplink), workers, io);
             }
         }
         next
@@ -267,7 +376,7 @@ impl Server {
     ) -> Result<()> {
         let engine = replica.engine().clone();
         let Some((history, load)) = replica.serving(get.query.snapshot) else {
-            get.refuse(Unable::NotHere, io);
+            get.refuse(Unable::NotHere, workers, io);
             return Ok(());
         };
         let (Query { flow, snapshot, wants, .. }, first) = (get.query.clone(), get.results.len());
@@ -275,8 +384,7 @@ impl Server {
         let reader = Reader::new(rows.unwrap_or_default(), Mode::Cached);
         for (index, want) in wants.iter().enumerate().skip(first) {
             if index > first && io.now() >= slice_ends {
-                get.enqueued = io.now();
-                self.for_thread.push_front(flow, get);
+                self.put_back(get, io.now());
                 return Ok(());
             }
             if (index - first).is_multiple_of(WANTS_AHEAD) {
@@ -289,60 +397,56 @@ impl Server {
             self.keys_read += 1;
             self.on_key.iter().for_each(|charge| charge(flow));
             load.count(Place::of(&want.key.id));
-            let attempt = match history.at(snapshot, span_of(want)) {
+            let outcome = match history.at(snapshot, span_of(want)) {
                 // Finding that a value is too large costs as much as reading it.
                 Ok(_) if get.has_overflowed => Attempt::TooLarge,
-                Ok(_) => read(&engine, history, &reader, want, snapshot, &mut get.allowance)?,
+                Ok(_) => {
+                    let question = Question { reader: &reader, want, snapshot, effort: &Effort::serving() };
+                    attempt(&engine, &mut get.allowance, |left| history.read(question, left))?
+                }
                 Err(unable) => Attempt::Done(Err(unable)),
             };
-            get.has_overflowed |= matches!(attempt, Attempt::TooLarge);
-            get.results.push(if let Attempt::Done(result) = attempt {
+            get.has_overflowed |= matches!(outcome, Attempt::TooLarge);
+            get.results.push(if let Attempt::Done(result) = outcome {
                 result
             } else {
                 get.slow.push(index);
                 Err(Unable::Deferred)
             });
         }
+        let generation = history.covering(snapshot);
+        if get.excerpt.as_ref().is_some_and(|excerpt| !generation.is_some_and(|it| excerpt.is_of(it))) {
+            get.drop_excerpt(workers);
+        }
+        if !get.slow.is_empty() && generation.is_some() && !get.take_excerpt(history, slice_ends, io) {
+            self.put_back(get, io.now());
+            return Ok(());
+        }
         // What was left in an earlier time slice may have been given up since.
-        get.slow.retain(|&index| {
+        let cold = Vec::from_iter((0..get.slow.len()).filter(|&at| {
+            let index = get.slow[at];
             history.at(snapshot, span_of(&wants[index])).map_err(|why| get.results[index] = Err(why)).is_ok()
-        });
-        if get.slow.is_empty() {
+        }));
+        if cold.is_empty() {
+            get.drop_excerpt(workers);
             get.answer(uplink.address(), io);
             return Ok(());
         }
-        self.keys_handed_off += get.slow.len() as u64;
+        self.keys_handed_off += cold.len() as u64;
         get.enqueued = io.now();
-        let rest = Box::new(Rest {
-            excerpt: history.excerpt(get.slow.iter().map(|&index| &wants[index].key), snapshot),
-            is_large: false,
-            // This reader does not know what earlier time slices found to be cold.
-            rounds_left: FETCH_ROUNDS + usize::from(first > 0),
-            get,
-            engine,
-            reader,
-            allowance: SMALL_BYTES,
-            ration: self.ration.topped_up(io.now()),
-            is_rationed: false,
-        });
-        if rest.get.has_overflowed || rest.has_much_to_fetch() {
-            self.read_large(rest, workers, uplink, io);
-        } else {
-            self.for_workers.push_back(flow, rest);
-            if self.for_workers.len() > MAX_WAITING {
-                self.for_workers.evict().into_iter().for_each(|rest| rest.get.refuse(overloaded(uplink), io));
-            }
-        }
+        // This reader does not know what earlier time slices found to be cold.
+        let rounds = FETCH_ROUNDS + usize::from(first > 0);
+        self.leave_to_workers(Rest::new(get, engine, reader, rounds, cold), workers, uplink, io);
         Ok(())
     }
 
-    fn read_large(&mut self, mut rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
-        if self.large >= MAX_LARGE {
-            return rest.get.refuse(overloaded(uplink), io);
+    fn leave_to_workers(&mut self, rest: Box<Rest>, workers: &mut Workers, uplink: &Uplink, io: &mut dyn Io) {
+        let (line, most) =
+            if rest.is_large { (&mut self.large, MAX_LARGE) } else { (&mut self.small, MAX_WAITING) };
+        line.waiting.push_back(rest.get.query.flow, rest.weight(), rest);
+        while let Some(rest) = line.waiting.evict(most, self.max_queue_bytes) {
+            rest.get.refuse(overloaded(uplink), workers, io);
         }
-        self.large += 1;
-        rest.is_large = true;
-        rest.hand_to(workers);
     }
 }
 
@@ -355,117 +459,30 @@ fn overloaded(uplink: &Uplink) -> Unable {
     uplink.overloaded(Resource::Reads).map_or(Unable::Behind, Unable::Overloaded)
 }
 
-/// What a worker needs to finish a message.
-pub struct Rest {
-    get: Get,
-    /// Whether it is known to have much to read, and so must not take a thread from those that have little.
-    is_large: bool,
-    /// How many more times it may fetch all that it lacks at once.
-    rounds_left: usize,
-    engine: Arc<Engine>,
-    excerpt: History,
-    reader: Reader,
-    /// How many more bytes the answer may take.
-    allowance: usize,
-    ration: Spent,
-    /// Whether the allowance has been raised out of the ration.
-    is_rationed: bool,
-}
-
-impl Rest {
-    fn has_much_to_fetch(&self) -> bool {
-        self.reader.cold_bytes() > INLINE_BYTES as u64
-    }
-
-    /// Has a worker go on with it.
-    fn hand_to(mut self: Box<Rest>, workers: &mut Workers) {
-        workers.run(if self.is_large { Lane::LargeRead } else { Lane::Read }, move || {
-            while !self.get.slow.is_empty() {
-                if !self.is_large && self.has_much_to_fetch() {
-                    return Ok(Done::FoundLarge(self));
-                }
-                self.round()?;
-            }
-            if self.is_rationed {
-                self.ration.give_back(self.allowance);
-            }
-            // The blocks that it has fetched are freed here, and not on the serving thread.
-            Ok(Done::Read { get: self.get, is_large: self.is_large })
-        });
-    }
-
-    /// Fetches what the reader has missed, and tries each want again.
-    fn round(&mut self) -> Result<()> {
-        self.reader.fetch()?;
-        self.rounds_left = self.rounds_left.saturating_sub(1);
-        if self.rounds_left == 0 {
-            self.reader.mode = Mode::Waiting;
-        }
-        let wants = self.get.query.wants.clone();
-        for at in std::mem::take(&mut self.get.slow) {
-            match self.attempt(&wants[at])? {
-                Attempt::Done(result) => self.get.results[at] = result,
-                Attempt::Cold => self.get.slow.push(at),
-                Attempt::TooLarge => {
-                    // One that does not fit beside the others may yet fit in a message of its own.
-                    if self.allowance == LARGE_BYTES {
-                        self.get.results[at] = Err(Unable::TooLarge);
-                        // To find that out cost as much as the largest answer.
-                        self.allowance = 0;
-                    }
-                    self.get.slow.clear();
-                    break;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn attempt(&mut self, want: &Want) -> Result<Attempt> {
-        loop {
-            let attempt = read(
-                &self.engine,
-                &mut self.excerpt,
-                &self.reader,
-                want,
-                self.get.query.snapshot,
-                &mut self.allowance,
-            )?;
-            if !matches!(attempt, Attempt::TooLarge) || self.is_rationed || !self.ration.take_large() {
-                return Ok(attempt);
-            }
-            self.is_rationed = true;
-            self.allowance += LARGE_BYTES - SMALL_BYTES;
-            // So large a value must not be begun again for each piece of it that is cold.
-            self.reader.mode = Mode::Waiting;
-        }
-    }
-}
-
 enum Attempt {
     Done(Result<Fill, Unable>),
     /// The reader must fetch something first.
     Cold,
     /// The answer is over the allowance.
     TooLarge,
+    /// It takes more effort than was given.
+    Unfinished,
 }
 
 /// Reads one want. Only an answer reduces `allowance`.
-fn read(
+fn attempt(
     engine: &Engine,
-    history: &mut History,
-    reader: &Reader,
-    want: &Want,
-    snapshot: Time,
     allowance: &mut usize,
+    read: impl FnOnce(&mut usize) -> Result<Fill, Unread>,
 ) -> Result<Attempt> {
     let mut left = *allowance;
-    match history.read(reader, want, Place::of(&want.key.id), snapshot, &mut left) {
+    match read(&mut left) {
         Ok(fill) => {
             *allowance = left;
             Ok(Attempt::Done(Ok(fill)))
         }
         Err(Unread::TooLarge) => Ok(Attempt::TooLarge),
+        Err(Unread::Unfinished) => Ok(Attempt::Unfinished),
         Err(Unread::Fault(Fault::Cold)) => Ok(Attempt::Cold),
         // Another replica has it.
         Err(Unread::Fault(fault)) => {

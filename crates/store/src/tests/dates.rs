@@ -9,7 +9,7 @@ use hence_simnet::Random;
 use hence_wire::Moment;
 
 use super::model::Model;
-use super::rows::{compact, fold_backlog, fold_with_horizon, hashes, open, put, write};
+use super::rows::{compact, fold_backlog, fold_with_horizon, hashes, open, put, read_at, write};
 use crate::compaction::{self, Collector, Limits};
 use crate::engine::{Engine, MemoryDisk, Mode, Reader};
 use crate::export::Export;
@@ -63,7 +63,7 @@ fn reads_match_the_model(seed: u64, vary: impl Fn(Model) -> Model) -> bool {
 
         let (want, snapshot) = (model.want(), time - kept.mul_f64(random.pick(&[0.0, 0.1, 0.9])));
         let reader = Reader::new(history.at(snapshot, Span::ALL).unwrap().rows.clone(), Mode::Waiting);
-        let fill = history.read(&reader, &want, Place::of(&want.key.id), snapshot, &mut (1 << 30)).unwrap();
+        let fill = read_at(&mut history, &reader, &want, snapshot).unwrap();
         model.check(&want, snapshot, &fill);
     }
     fold_backlog(&engine, history.backlog(&history.newest, all, time), time, Time::ZERO);

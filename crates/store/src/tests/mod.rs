@@ -3,6 +3,7 @@
 mod ageing;
 mod backup;
 mod batches;
+mod busy_keys;
 mod cluster;
 mod collections;
 mod crashes;

@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hence_causal::{Stamp, Time, View};
-use hence_lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Text, Value, Write};
+use hence_lattice::{Key, Kind, Op, Origin, Record, Selector, Span, Text, Value, Write};
 use hence_simnet::Random;
 use hence_wire::Moment;
 use hence_wire::message::read::Want;
 
 use super::model::family;
 use super::rows::{fold_backlog, fold_into, open};
+use crate::effort::Effort;
 use crate::engine::{Engine, Fault, MemoryDisk, Mode, Reader};
-use crate::history::{Chains, History, Unread};
+use crate::history::{Chains, Excerpt, History, Question, Unread};
 
 /// A set of numbers, which takes one record at each time.
 struct Queue {
@@ -86,8 +87,12 @@ impl Queue {
         let mut reader = Reader::new(self.history.covering(snapshot).unwrap().rows.clone(), Mode::Cached);
         let mut excerpt = None;
         loop {
-            let history = excerpt.as_mut().unwrap_or(&mut self.history);
-            match history.read(&reader, &want, Place::of("id"), snapshot, &mut (1 << 30)).map(|it| it.value) {
+            let question = Question { reader: &reader, want: &want, snapshot, effort: &Effort::unlimited() };
+            let outcome = match &excerpt {
+                Some(excerpt) => Excerpt::read(excerpt, Some(0), question, &mut (1 << 30)),
+                None => self.history.read(question, &mut (1 << 30)),
+            };
+            match outcome.map(|it| it.value) {
                 Ok(Value::Set(set)) => {
                     let number = |(name, _): (&str, &str)| self.mirror(name).parse().unwrap();
                     let page = match self.is_mirrored {
@@ -98,7 +103,7 @@ impl Queue {
                 }
                 Err(Unread::Fault(Fault::Cold)) if reader.fetch().unwrap() => {}
                 Err(Unread::Fault(Fault::Cold)) => {
-                    excerpt = Some(self.history.excerpt([&want.key].into_iter(), snapshot));
+                    excerpt.insert(self.history.excerpt(snapshot)).add(&mut self.history, &want, snapshot);
                     reader.mode = Mode::Waiting;
                 }
                 other => panic!("{other:?}"),

@@ -5,17 +5,20 @@ use std::time::Duration;
 
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::spans::Spans;
-use hence_lattice::{Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
+use hence_lattice::{Key, Kind, Op, Origin, Record, Selector, Span, Value, Write};
 use hence_simnet::Random;
 use hence_wire::Moment;
 use hence_wire::message::read::Want;
 
 use super::model::{Model, family};
-use super::rows::{NEVER, exported, fold_backlog, fold_into, fold_with_horizon, hashes, open, write};
+use super::rows::{
+    NEVER, exported, fold_backlog, fold_into, fold_with_horizon, hashes, open, read_at, write,
+};
 use crate::compaction::{self, Collector, Limits};
+use crate::effort::Effort;
 use crate::engine::{Disk, Fault, MemoryDisk, Mode, Reader, RealDisk, Rows};
 use crate::export::{Export, Ingest};
-use crate::history::{Chains, History, Unread};
+use crate::history::{Chains, History, Question, Unread};
 
 fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let mut random = Random::new(seed);
@@ -28,6 +31,8 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
     let chains = Chains::new(0, &seed.to_le_bytes()).sized_for([0, 1, 1000][seed as usize % 3]);
     let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into()).with_chains(chains);
     let (mut records, mut collector) = (Vec::new(), Collector::default());
+    // A worker may come to a read long after the history, and other reads of the key, have gone on.
+    let mut late = Vec::new();
     for time in (10..25_000).step_by(10).map(Time) {
         records.push(model.record(time));
         history.extend(&records[records.len() - 1..], Time(time.0 + 5));
@@ -51,17 +56,32 @@ fn reads_match_the_model(seed: u64, disk: &dyn Disk) {
             let reach = random.pick(&[50, 50, time.0.min(kept.as_micros() as u64)]);
             let (want, snapshot) = (model.want(), Time(time.0.saturating_sub(random.within(0..reach))));
             let mut reader = Reader::new(history.at(snapshot, Span::ALL).unwrap().rows.clone(), Mode::Cached);
-            let mut excerpt = history.excerpt([&want.key, &want.key].into_iter(), snapshot);
-            let history = if random.one_in(4) { &mut excerpt } else { &mut history };
+            let (mut excerpt, is_by_worker) = (history.excerpt(snapshot), random.one_in(4));
+            // Only the first few changes are copied.
+            (0..random.pick(&[1, 100])).for_each(|_| excerpt.add(&mut history, &want, snapshot));
             let fill = loop {
-                match history.read(&reader, &want, Place::of(&want.key.id), snapshot, &mut (1 << 30)) {
+                let question =
+                    Question { reader: &reader, want: &want, snapshot, effort: &Effort::serving() };
+                let outcome = match is_by_worker {
+                    true => excerpt.read(Some(excerpt.len() - 1), question, &mut (1 << 30)),
+                    false => history.read(question, &mut (1 << 30)),
+                };
+                match outcome {
+                    Err(Unread::Unfinished) => {}
                     Err(Unread::Fault(Fault::Cold)) => assert!(reader.fetch().unwrap()),
                     fill => break fill.unwrap(),
                 }
             };
             model.check(&want, snapshot, &fill);
+            reader.mode = Mode::Waiting;
+            late.push((excerpt, reader, want, snapshot));
+        }
+        for (excerpt, reader, want, snapshot) in late.extract_if(.., |_| random.one_in(20)) {
+            let question = Question { reader: &reader, want: &want, snapshot, effort: &Effort::unlimited() };
+            model.check(&want, snapshot, &excerpt.read(Some(0), question, &mut (1 << 30)).unwrap());
         }
     }
+    drop(late);
 
     // Copying and comparing rely on this: the rows are the same however the folds and merges fell.
     let unfolded = &records[records.partition_point(|it| it.stamp().time() <= history.newest.base)..];
@@ -136,7 +156,7 @@ fn repeat_in_one_record(kind: Kind, earlier: u64, selector: Selector, op: fn(u64
         let last = [record(end.0, 300_000)];
         history.extend(&last, end);
         let (reader, want) = (Reader::new(engine.version().rows(), Mode::Waiting), Want { key, selector });
-        let fill = history.read(&reader, &want, Place::of("id"), end, &mut (1 << 30)).unwrap();
+        let fill = read_at(&mut history, &reader, &want, end).unwrap();
         fold_with_horizon(&engine, &last, end, Time::ZERO);
         fill.value
     };
@@ -176,7 +196,7 @@ fn a_page_that_begins_with_very_many_removed_members_is_left_to_a_worker() {
     let key = Key { family: hence_lattice::Family(Kind::Set as u64), id: "id".into() };
     let want = Want { key, selector: Selector::Page { after: None, limit: 1 } };
     let mut history = History::new(engine.version().rows(), Time::ZERO, Span::ALL.into());
-    let mut read = |reader: &Reader| history.read(reader, &want, Place::of("id"), Time::ZERO, &mut (1 << 20));
+    let mut read = |reader: &Reader| read_at(&mut history, reader, &want, Time::ZERO);
     let mut reader = Reader::new(engine.version().rows(), Mode::Cached);
     loop {
         assert!(
@@ -206,9 +226,7 @@ fn a_page_that_begins_with_very_many_unfolded_removes_is_left_to_a_worker() {
     history.extend(&[inserts, removes], Time(2));
     let want =
         Want { key: Key { family, id: "id".into() }, selector: Selector::Page { after: None, limit: 1 } };
-    let mut read = |mode| {
-        history.read(&Reader::new(Rows::default(), mode), &want, Place::of("id"), Time(2), &mut (1 << 20))
-    };
+    let mut read = |mode| read_at(&mut history, &Reader::new(Rows::default(), mode), &want, Time(2));
     let on_serving_thread = read(Mode::Cached);
     assert!(matches!(on_serving_thread, Err(Unread::Fault(Fault::Cold))), "it went through them all");
     assert!(matches!(read(Mode::Waiting).unwrap().value, Value::Set(set) if set.get("05000").is_some()));

@@ -578,3 +578,28 @@ fn a_full_store_does_not_wait_for_the_turn_of_one_that_is_down() {
     cluster.run(seconds(15));
     assert!(open(&cluster.stores[2].1.fork()).version().set_aside.is_empty());
 }
+
+/// Writes 9 MB in a second and a half, to so many keys, on disks of 4 MB. Returns whether a store says that it is full.
+fn fills_up_with(keys: usize) -> bool {
+    let mut cluster = Cluster::new(1, 3, 3);
+    let (history, store_memory_bytes) = (seconds(40), Some(1 << 30));
+    cluster.set(Settings {
+        history,
+        store_memory_bytes,
+        store_disk_bytes: 4 << 20,
+        ..cluster.map().settings
+    });
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    cluster.run(seconds(1));
+    let op = Op::Assign(Some("1".repeat(60_000).as_str().into()));
+    let family = hence_lattice::Family::new("test", "large", Kind::Register);
+    let put = |at: usize| Write { family, op: op.clone(), ids: [(at % keys).to_string().into()].into() };
+    cluster.with_ledger(|ledger| ledger.extra_writes = (0..150).map(put).collect());
+    (0..40).any(|_| is_any_full(&mut cluster))
+}
+
+#[test]
+fn overwrites_that_are_still_in_memory_do_not_fill_a_disk_and_other_writes_do() {
+    assert!(!fills_up_with(3));
+    assert!(fills_up_with(150));
+}

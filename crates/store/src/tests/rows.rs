@@ -6,13 +6,14 @@ use std::time::Duration;
 use hence_causal::{Stamp, Time, View};
 use hence_lattice::spans::Spans;
 use hence_lattice::{Family, Key, Kind, Op, Origin, Place, Record, Selector, Span, Value, Write};
-use hence_wire::message::read::Want;
+use hence_wire::message::read::{Fill, Want};
 
 use crate::compaction::{self, Collector, Limits};
+use crate::effort::Effort;
 use crate::engine::{Checkpoint, Disk, Engine, Mode, Reader, Result, Rows, Sink};
 use crate::export::Export;
 use crate::fold::{Backlog, Contested, fold};
-use crate::history::{History, Unread};
+use crate::history::{History, Question, Unread};
 use crate::layout;
 
 pub const NEVER: Duration = Duration::from_secs(1 << 30);
@@ -78,13 +79,13 @@ pub fn get(rows: Rows, id: impl ToString) -> Result<Option<String>> {
     let want = Want { key: Key { family: Family(0), id: id.to_string().into() }, selector: Selector::Whole };
     let mut history = History::new(rows.clone(), Time::ZERO, Span::ALL.into());
     let reader = Reader::new(rows, Mode::Waiting);
-    match history.read(&reader, &want, Place::of(&want.key.id), Time::ZERO, &mut (1 << 30)) {
+    match read_at(&mut history, &reader, &want, Time::ZERO) {
         Ok(fill) => {
             let Value::Register(json) = fill.value else { panic!("{fill:?}") };
             Ok(json.map(|json| json.trim_matches(['"', ' ']).into()))
         }
         Err(Unread::Fault(fault)) => Err(fault),
-        Err(Unread::TooLarge) => panic!("too large"),
+        Err(Unread::TooLarge | Unread::Unfinished) => panic!("too large"),
     }
 }
 
@@ -108,4 +109,14 @@ pub fn exported(engine: &Engine, spans: Spans) -> Result<Vec<(Place, u128, u64)>
 /// The hashes of all its rows.
 pub fn hashes(engine: &Engine) -> Vec<u128> {
     exported(engine, Span::ALL.into()).unwrap().into_iter().map(|(_, hash, _)| hash).collect()
+}
+
+/// Reads with no limit on the effort or the answer.
+pub fn read_at(
+    history: &mut History,
+    reader: &Reader,
+    want: &Want,
+    snapshot: Time,
+) -> std::result::Result<Fill, Unread> {
+    history.read(Question { reader, want, snapshot, effort: &Effort::unlimited() }, &mut (1 << 30))
 }

@@ -286,6 +286,45 @@ fn large_reads_are_refused_once_many_wait_and_small_ones_are_not() {
     assert!(rig.answer(read).iter().all(|result| holds(result, "old")));
 }
 
+#[test]
+fn a_flood_of_wide_reads_of_busy_keys_takes_a_bounded_part_of_the_memory_and_delays_no_other_large_read() {
+    let mut rig = with_rows(Duration::ZERO);
+    rig.publish([assign(0..1, &"x".repeat(300 << 10))]);
+    rig.publish((0..30).map(|_| assign(1..3000, "new")));
+    rig.turn();
+    let heap = allocation_counter::measure(|| (0..40).for_each(|_| rig.flood(10, 0..3000)));
+    let answers = rig.io.answers.iter().map(|(_, results)| size_of_val(&results[..]) as u64).sum::<u64>();
+    assert!(heap.bytes_max - answers < (1 << 30) / 8, "{} bytes", heap.bytes_max - answers);
+    assert!(rig.refusals() > 100);
+
+    rig.io.answers.clear();
+    let read = rig.ask("page", rig.closed, 0..2);
+    assert!(holds(&rig.answer(read)[1], "new"));
+    assert!(rig.io.answers.len() < 10, "it waited for {} others", rig.io.answers.len());
+}
+
+#[test]
+fn large_reads_that_are_cancelled_or_too_late_are_not_read() {
+    let mut rig = with_rows(Duration::ZERO);
+    rig.publish([assign(0..1, &"x".repeat(300 << 10))]);
+    rig.flood(100, 0..1);
+    (1..50).for_each(|id| rig.store.receive(PEER, Read::Cancel(id).into(), &mut rig.io));
+    rig.io.now.update(|now| now + Settings::default().history);
+    rig.answer(100);
+    assert!(rig.io.answers.len() < 60);
+    assert!(rig.io.answers.iter().filter(|(_, results)| results[0].is_ok()).count() < 5);
+}
+
+#[test]
+fn a_function_that_has_used_up_the_ration_keeps_no_other_from_a_large_value() {
+    let mut rig = with_rows(Duration::ZERO);
+    rig.publish([assign(0..1, &"x".repeat(3 << 20))]);
+    rig.flood(30, 0..1);
+    assert!(matches!(rig.answer(30)[0], Err(Unable::Deferred)));
+    let read = rig.ask("page", rig.closed, 0..1);
+    assert!(rig.answer(read)[0].is_ok());
+}
+
 /// Reads a thousand keys, and has `meanwhile` happen after a tenth of them. Returns the keys that were
 /// refused, having checked the others. Half of the values are in rows, and half in records.
 fn interrupted_read(meanwhile: impl FnOnce(&mut Rig)) -> Vec<usize> {

@@ -5,6 +5,7 @@ use hence_lattice::{Feed, Json, Order};
 
 use super::combine::{Combined, Fragment, Plan, json_of, log_of};
 use super::{Form, Head, logged};
+use crate::effort::{COMPARISON, Effort, GLANCE, SEARCH, Unfinished};
 use crate::engine::pack::text;
 use crate::engine::{Fault, Reader, RowKey};
 use crate::layout::Delta;
@@ -21,43 +22,84 @@ pub struct Memo {
     width: usize,
 }
 
-/// Appends are put in their places one by one, unless there are more than a few and each may move very many others.
-const FEW: usize = 16;
+/// Appends are put in their places one by one, unless each may move more than so many others. They then go in batches.
 const MAX_MOVED: usize = 4096;
+const BATCH: usize = 512;
 
 impl Memo {
-    fn rank<'a>(&mut self, count: usize, width: usize, entry: impl Fn(usize) -> &'a [u8]) {
+    fn rank<'a>(
+        &mut self,
+        (count, width): (usize, usize),
+        entry: impl Fn(usize) -> &'a [u8],
+        effort: &Effort,
+    ) -> Result<(), Unfinished> {
         if width > self.width {
-            (self.ranked, self.seen, self.width) = (Vec::new(), 0, width.next_power_of_two());
+            self.ranked.clear();
+            (self.seen, self.width) = (0, width.next_power_of_two());
         }
-        let new = self.seen..count;
-        self.seen = self.seen.max(count);
-        if new.len() > FEW && self.width > MAX_MOVED {
-            self.ranked.extend(new);
-            return self.ranked.sort_by(|&a, &b| compare(entry(a), entry(b)));
-        }
-        for at in new {
-            let (own, start) = (entry(at), self.ranked.len().saturating_sub(self.width));
+        let capacity = self.ranked.capacity();
+        let outcome = self.rank_up_to(count, entry, effort);
+        effort.grow((self.ranked.capacity() - capacity) * size_of::<usize>());
+        outcome
+    }
+
+    fn rank_up_to<'a>(
+        &mut self,
+        count: usize,
+        entry: impl Fn(usize) -> &'a [u8],
+        effort: &Effort,
+    ) -> Result<(), Unfinished> {
+        while self.seen < count {
+            if self.width > MAX_MOVED {
+                let new = self.seen..count.min(self.seen + BATCH);
+                effort.spend(SEARCH * new.len())?;
+                self.seen = new.end;
+                self.merge(new.collect(), &entry);
+                continue;
+            }
+            effort.spend(COMPARISON)?;
+            let (at, start) = (self.seen, self.ranked.len().saturating_sub(self.width));
+            let own = entry(at);
             let (top, is_below) = (&self.ranked[start..], |&it: &usize| compare(entry(it), own).is_le());
             if top.last().is_none_or(is_below) {
                 self.ranked.push(at);
             } else if top.len() < self.width || is_below(&top[0]) {
                 self.ranked.insert(start + top.partition_point(is_below), at);
             }
+            self.seen += 1;
+        }
+        Ok(())
+    }
+
+    /// Puts some appends in their places, and moves each of the others once at most.
+    fn merge<'a>(&mut self, mut new: Vec<usize>, entry: impl Fn(usize) -> &'a [u8]) {
+        let (mut end, ranked) = (self.ranked.len(), &mut self.ranked);
+        if let Some(start) = end.checked_sub(self.width) {
+            new.retain(|&at| compare(entry(ranked[start]), entry(at)).is_le());
+        }
+        new.sort_by(|&a, &b| compare(entry(a), entry(b)));
+        ranked.resize(end + new.len(), 0);
+        for (lesser, &at) in new.iter().enumerate().rev() {
+            let place = ranked[..end].partition_point(|&it| compare(entry(it), entry(at)).is_le());
+            ranked.copy_within(place..end, place + lesser + 1);
+            ranked[place + lesser] = at;
+            end = place;
         }
     }
 }
 
 /// Reads the first `width` entries in an order. `delta` gives the recent appends by their places, and the first `count` of
 /// them are in the snapshot. `spend` is told the size of each entry.
-pub fn read<'a, E: From<Fault>>(
-    (reader, key): (&Reader, RowKey),
+pub fn read<'a, E: From<Fault> + From<Unfinished>>(
+    (reader, key, effort): (&Reader, RowKey, &Effort),
     (count, delta, memo): (usize, impl Fn(usize) -> Delta<'a>, &mut Memo),
     (width, order): (u32, Order),
     mut spend: impl FnMut(usize) -> Result<(), E>,
 ) -> Result<Feed, E> {
     let append = |at| -> Append { delta(at).op.as_append().expect("only ops of a family's kind are logged") };
     for at in memo.heads.len()..count {
+        effort.spend(GLANCE)?;
+        effort.grow(size_of::<Head>());
         memo.heads.push(memo.heads.last().unwrap_or(&Head::NONE).then(append(at)));
     }
     let (mut plan, mut fragments) = (Plan::NONE, Vec::new());
@@ -83,11 +125,13 @@ pub fn read<'a, E: From<Fault>>(
     let (mut recent, mut stored) = match plan.order_if_uniform() {
         Some(Order::Appended) => (Vec::new(), Combined::of(stored, fragments, reader)?),
         Some(Order::Ranked) => {
-            memo.rank(count, wanted, |at| append(at).entry.as_bytes());
+            memo.rank((count, wanted), |at| append(at).entry.as_bytes(), effort)?;
             let greatest = memo.ranked.iter().rev().filter(|&&at| at < count).take(wanted);
             (greatest.map(|&at| append(at).entry).collect(), Combined::of(stored, fragments, reader)?)
         }
         None => {
+            let held: u64 = fragments.iter().map(|it| it.head.held()).sum();
+            effort.afford(SEARCH.saturating_mul(count + held as usize))?;
             let mut log = Vec::from_iter((0..count).rev().filter_map(|at| delta(at).as_append()).map(logged));
             log.extend(log_of(fragments, reader)?);
             (Vec::new(), Combined::of_log(plan, log))
@@ -100,6 +144,9 @@ pub fn read<'a, E: From<Fault>>(
         Order::Appended => Shows::Sequence,
         Order::Ranked => Shows::Greatest,
     };
+    if shows == Shows::Greatest {
+        effort.afford(COMPARISON.saturating_mul(size as usize))?;
+    }
     let mut top = Vec::<Json>::with_capacity(wanted.min(256));
     let by_rank = |a: &Json, b: &Json| compare(b.as_bytes(), a.as_bytes());
     let mut give = |entry: Json| -> Result<(), E> {
@@ -155,10 +202,11 @@ mod tests {
             let scores = Vec::from_iter((0..20_000).map(|at| at + random.below(spread + 1)));
             let entries = Vec::from_iter(scores.iter().map(usize::to_string));
             let mut check = |count: usize, width: usize| {
-                memo.rank(count, width, |at| {
+                let entry = |at: usize| {
                     steps.set(steps.get() + 1);
                     entries[at].as_bytes()
-                });
+                };
+                while memo.rank((count, width), entry, &Effort::serving()).is_err() {}
                 let mut expected = scores[..count].to_vec();
                 expected.sort_unstable();
                 let top = memo.ranked.iter().rev().filter(|&&at| at < count).map(|&at| scores[at]);
