@@ -5,6 +5,8 @@
 //!
 //! Invariant: a wait stays asleep only while, for each of its keys, the relay in use has reported or will report every
 //! write above its snapshot. In any doubt it is woken: a relay that was asked too late, another relay, an import.
+//!
+//! A wait that runs again mostly reads the same keys. It then keeps them, and costs only as much as those that were written.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -22,10 +24,12 @@ use smallvec::SmallVec;
 const LINGER: Duration = Duration::from_secs(2);
 /// So many keys take a few milliseconds to add at a relay, and less to let go of.
 const PIECE: usize = 2048;
+/// So many keys may outlast their waits. Beyond that the oldest go at once.
+const MAX_LINGERING: usize = 1 << 20;
 /// A relay that leaves a request unanswered for longer may not hear this machine.
 const MAX_UNANSWERED: Duration = Duration::from_secs(1);
 
-/// Names one [`Wait::Begin`], and is never used again.
+/// Names one wait for as long as it has the same keys, and is never used again.
 type Serial = u64;
 
 struct Sleeper {
@@ -36,6 +40,11 @@ struct Sleeper {
     tags: Vec<Tag>,
     /// Whether it has been woken, and if so whether for a certain write.
     woken: Option<bool>,
+    /// The keys that no longer list it, so that it costs their further writes nothing once it has been woken.
+    dropped_by: Vec<Tag>,
+    /// The latest write that its keys have told it of, and the time until which they may have had others.
+    written: Time,
+    unknown_until: Time,
 }
 
 #[derive(Default)]
@@ -83,6 +92,9 @@ pub struct Waits {
     keys: SecretTable<Tag, AwaitedKey>,
     /// The keys of waits that have ended, and when to let go of them.
     lingering: VecDeque<(Moment, Vec<Tag>)>,
+    lingering_keys: usize,
+    /// How many keys have been taken in this turn. It may let go of as many besides a [`PIECE`], and so keeps up.
+    taken: usize,
     /// By shard.
     links: Vec<Link>,
     /// The time of each app's latest import.
@@ -92,19 +104,46 @@ pub struct Waits {
 
 impl Sleeper {
     fn wake(&mut self, time: Time, is_certain: bool, io: &mut dyn Io) {
+        let latest = if is_certain { &mut self.written } else { &mut self.unknown_until };
+        *latest = time.max(*latest);
         if time > self.snapshot && Some(is_certain) > self.woken {
             self.woken = Some(is_certain);
             io.send(self.gateway, Wait::Woken { id: self.id, time, is_certain }.into());
         }
     }
+
+    /// Wakes it for what was reported while its run was under way.
+    fn catch_up(&mut self, io: &mut dyn Io) {
+        if rules::holds(792) {
+            self.wake(self.written, true, io);
+            self.wake(self.unknown_until, false, io);
+        }
+    }
 }
 
 impl AwaitedKey {
-    fn wake(&mut self, time: Time, is_certain: bool, all: &mut Table<Serial, Sleeper>, io: &mut dyn Io) {
+    fn list(&mut self, serial: Serial, sleeper: &mut Sleeper) {
+        self.sleepers.push(serial);
+        sleeper.written = sleeper.written.max(self.written);
+        if let Watch::After(time) = self.watch {
+            sleeper.unknown_until = sleeper.unknown_until.max(time);
+        }
+    }
+
+    fn wake(
+        &mut self,
+        tag: Tag,
+        time: Time,
+        is_certain: bool,
+        all: &mut Table<Serial, Sleeper>,
+        io: &mut dyn Io,
+    ) {
         self.sleepers.retain(|serial| {
             let Some(sleeper) = all.get_mut(serial) else { return false };
             sleeper.wake(time, is_certain, io);
-            sleeper.woken != Some(true)
+            let stays = sleeper.woken != Some(true);
+            sleeper.dropped_by.extend((!stays).then_some(tag));
+            stays
         });
     }
 }
@@ -134,10 +173,28 @@ impl Waits {
         }
         let (serials, now) = (self.gateways.get_mut(&gateway)?, io.now());
         let ended = match message {
+            Wait::Begin { id, snapshot, tags, .. }
+                if let Some(&serial) =
+                    serials.get(&id).filter(|serial| self.sleepers[serial].tags == tags) =>
+            {
+                self.renew(serial, snapshot, io);
+                None
+            }
             Wait::Begin { id, app, snapshot, tags } => {
                 self.last_serial += 1;
                 let replaced = serials.insert(id, self.last_serial);
-                self.begin(self.last_serial, Sleeper { gateway, id, app, snapshot, tags, woken: None }, io);
+                let sleeper = Sleeper {
+                    gateway,
+                    id,
+                    snapshot,
+                    tags: Vec::new(),
+                    woken: None,
+                    dropped_by: Vec::new(),
+                    written: Time::ZERO,
+                    unknown_until: self.imports.get(&app).copied().unwrap_or_default(),
+                    app,
+                };
+                self.begin(self.last_serial, sleeper, tags, io);
                 replaced
             }
             Wait::End(id) => serials.remove(&id),
@@ -154,31 +211,36 @@ impl Waits {
         Some(())
     }
 
-    fn begin(&mut self, serial: Serial, mut sleeper: Sleeper, io: &mut dyn Io) {
-        let mut written = Time::ZERO;
-        let mut unknown_until = self.imports.get(&sleeper.app).copied().unwrap_or_default();
-        for &tag in &sleeper.tags {
+    fn begin(&mut self, serial: Serial, mut sleeper: Sleeper, tags: Vec<Tag>, io: &mut dyn Io) {
+        for &tag in &tags {
             let key = self.keys.entry(tag).or_insert_with(|| {
                 link_of(&mut self.links, tag).into_iter().for_each(|link| link.to_add.push(tag));
                 AwaitedKey::default()
             });
             key.holders += 1;
-            key.sleepers.push(serial);
-            written = written.max(key.written);
-            if let Watch::After(time) = key.watch {
-                unknown_until = unknown_until.max(time);
-            }
+            key.list(serial, &mut sleeper);
         }
-        // These were reported while its run was under way.
-        if rules::holds(792) {
-            sleeper.wake(written, true, io);
-            sleeper.wake(unknown_until, false, io);
-        }
+        self.taken += tags.len();
+        sleeper.tags = tags;
+        sleeper.catch_up(io);
         self.sleepers.insert(serial, sleeper);
     }
 
+    /// Puts a wait back to sleep on the keys that it has.
+    fn renew(&mut self, serial: Serial, snapshot: Time, io: &mut dyn Io) {
+        let sleeper = self.sleepers.get_mut(&serial).expect("its gateway has it");
+        for tag in std::mem::take(&mut sleeper.dropped_by) {
+            self.keys.get_mut(&tag).expect("a key outlasts its holders").list(serial, sleeper);
+        }
+        (sleeper.snapshot, sleeper.woken) = (snapshot, None);
+        sleeper.catch_up(io);
+    }
+
     fn end(&mut self, serial: Serial, now: Moment) {
-        self.lingering.extend(self.sleepers.remove(&serial).map(|sleeper| (now + LINGER, sleeper.tags)));
+        if let Some(Sleeper { tags, .. }) = self.sleepers.remove(&serial) {
+            self.lingering_keys += tags.len();
+            self.lingering.push_back((now + LINGER, tags));
+        }
     }
 
     /// Takes the end of any connection.
@@ -224,7 +286,7 @@ impl Waits {
                     if let Some(key) = self.keys.get_mut(&tag).filter(|key| key.watch == Watch::Asked(id)) {
                         key.watch = Watch::After(after);
                         if rules::holds(793) {
-                            key.wake(after, false, &mut self.sleepers, io);
+                            key.wake(tag, after, false, &mut self.sleepers, io);
                         }
                     }
                 }
@@ -237,7 +299,7 @@ impl Waits {
         for (tag, time) in writes {
             if let Some(key) = self.keys.get_mut(&tag) {
                 key.written = key.written.max(time);
-                key.wake(time, true, &mut self.sleepers, io);
+                key.wake(tag, time, true, &mut self.sleepers, io);
             }
         }
     }
@@ -247,11 +309,13 @@ impl Waits {
         if self.is_empty() {
             return Moment::NEVER;
         }
-        let (now, mut released) = (io.now(), 0);
-        while let Some((_, tags)) =
-            self.lingering.pop_front_if(|(until, _)| *until <= now && released < PIECE)
+        let (now, mut allowed) = (io.now(), PIECE + std::mem::take(&mut self.taken));
+        while allowed > 0
+            && self.next_release() <= now
+            && let Some((_, tags)) = self.lingering.pop_front()
         {
-            released += tags.len();
+            allowed = allowed.saturating_sub(tags.len().max(1));
+            self.lingering_keys -= tags.len();
             tags.into_iter().for_each(|tag| self.release(tag));
         }
         let count = self.links.len();
@@ -279,7 +343,12 @@ impl Waits {
                 }
             }
         }
-        self.lingering.front().map_or(Moment::NEVER, |&(until, _)| until)
+        self.next_release().max(now)
+    }
+
+    fn next_release(&self) -> Moment {
+        let oldest = self.lingering.front().map_or(Moment::NEVER, |&(until, _)| until);
+        if self.lingering_keys > MAX_LINGERING { Moment(0) } else { oldest }
     }
 
     fn release(&mut self, tag: Tag) {
@@ -295,5 +364,94 @@ impl Waits {
         } else if key.sleepers.len() > 2 * key.holders as usize {
             key.sleepers.retain(|serial| self.sleepers.contains_key(serial));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hence_wire::Message;
+
+    use super::*;
+
+    const GATEWAY: Peer = Peer::Caller(1);
+
+    /// Time stands still, and it notes the wakes that are sent.
+    #[derive(Default)]
+    struct Wakes(Vec<(Time, bool)>);
+
+    impl Io for Wakes {
+        fn now(&self) -> Moment {
+            Moment(0)
+        }
+        fn wall(&self) -> Time {
+            Time::ZERO
+        }
+        fn random(&mut self) -> u64 {
+            0
+        }
+        fn send(&mut self, _: Peer, message: Message) {
+            if let Message::Wait(Wait::Woken { time, is_certain, .. }) = message {
+                self.0.push((time, is_certain));
+            }
+        }
+        fn flush(&mut self) {}
+        fn backlog(&self, _: Peer) -> usize {
+            0
+        }
+        fn close(&mut self, _: Peer) {}
+        fn halt(&mut self, _: String) {}
+    }
+
+    fn sleep(waits: &mut Waits, snapshot: u64, keys: std::ops::Range<u64>, io: &mut Wakes) {
+        waits.gateways.entry(GATEWAY).or_default();
+        let begin =
+            Wait::Begin { id: 1, app: "app".into(), snapshot: Time(snapshot), tags: keys.map(Tag).collect() };
+        waits.serve(GATEWAY, begin, None, Time::ZERO, io).unwrap();
+    }
+
+    fn write(waits: &mut Waits, key: u64, time: u64, io: &mut Wakes) {
+        waits.receive(Wake::Written(vec![(Tag(key), Time(time))]), io);
+    }
+
+    fn listings(waits: &Waits) -> usize {
+        waits.keys.values().map(|key| key.sleepers.len()).sum()
+    }
+
+    #[test]
+    fn a_wait_that_reads_the_same_keys_again_holds_no_more_than_before() {
+        let (waits, io) = (&mut Waits::default(), &mut Wakes::default());
+        for time in 1..=100 {
+            sleep(waits, time - 1, 0..500, io);
+            assert_eq!((listings(waits), waits.lingering.len()), (500, 0));
+            write(waits, time % 7, time, io);
+        }
+        assert_eq!(io.0, Vec::from_iter((1..=100).map(|time| (Time(time), true))));
+    }
+
+    #[test]
+    fn a_wait_that_keeps_its_keys_is_woken_for_whatever_its_new_snapshot_lacks() {
+        let (waits, io) = (&mut Waits::default(), &mut Wakes::default());
+        sleep(waits, 10, 0..3, io);
+        [(1, 5), (0, 11), (0, 13)].into_iter().for_each(|(key, time)| write(waits, key, time, io));
+        for snapshot in [12, 13] {
+            sleep(waits, snapshot, 0..3, io);
+        }
+        waits.imported(&"app".into(), Time(20), io);
+        for snapshot in [19, 20, 4] {
+            sleep(waits, snapshot, 0..3, io);
+        }
+        let wakes = [(11, true), (13, true), (20, false), (20, false), (13, true)];
+        assert_eq!(io.0, wakes.map(|(time, is_certain)| (Time(time), is_certain)));
+    }
+
+    #[test]
+    fn keys_are_let_go_of_as_fast_as_new_read_sets_come() {
+        let (waits, io) = (&mut Waits::default(), &mut Wakes::default());
+        for turn in 0..300 {
+            (0..10).for_each(|rerun| sleep(waits, turn, rerun..1000 + rerun, io));
+            waits.poll(|_, _| true, io);
+        }
+        assert!(waits.lingering.iter().map(|(_, tags)| tags.len()).sum::<usize>() <= MAX_LINGERING);
+        assert!(listings(waits) < 5 * MAX_LINGERING / 2, "{}", listings(waits));
     }
 }
