@@ -39,6 +39,7 @@ Begin with the first two.
 | [retired-keys](retired-keys.md) | A delete that no write undoes, as a life that never begins again |
 | [gaining-a-guard](gaining-a-guard.md) | Adding a guard to a mutation that clients already call |
 | [live-queries](live-queries.md) | Calls that wait for a change, and who wakes them |
+| [what-live-queries-may-take](what-live-queries-may-take.md) | Pacing reruns by the gateway's own work, and letting new watches in a few at a time |
 
 | Storage | |
 |---|---|

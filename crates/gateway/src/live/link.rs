@@ -10,6 +10,9 @@ use hence_wire::{Address, Io, Moment, Peer};
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 /// A cache that takes longer to reach the gateway's floor is stuck. A change of relay takes far less.
 const MAX_LAG: Duration = Duration::from_secs(3);
+/// No wait runs again while the server has yet to take so many bytes of read sets, and none goes to sleep at the second number.
+const BEHIND: usize = 256 << 10;
+const FULL: usize = 32 << 20;
 
 #[derive(Default)]
 pub struct Link {
@@ -47,6 +50,18 @@ impl Link {
         if let Some(server) = self.server {
             io.send(Peer::At(server), message.into());
         }
+    }
+
+    fn backlog(&self, io: &dyn Io) -> usize {
+        self.server.map_or(0, |server| io.backlog(Peer::At(server)))
+    }
+
+    pub fn is_behind(&self, io: &dyn Io) -> bool {
+        self.backlog(io) >= BEHIND
+    }
+
+    pub fn is_full(&self, io: &dyn Io) -> bool {
+        self.backlog(io) >= FULL
     }
 
     /// Takes the end of any connection. Returns whether it was this one.

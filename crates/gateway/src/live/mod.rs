@@ -1,10 +1,10 @@
 //! Live queries: calls that wait at their gateway until their outcome is not the one that their client has.
 //!
 //! ```text
-//! call ─► Running ── differs ──► 200 or 422
-//!          ▲  │ the same
-//!          │  ▼
-//!     Queued ◄─ Asleep ── time is up ──► 204
+//! call ─► New ─► Running ── differs ──► 200 or 422
+//!                 ▲  │ the same
+//!                 │  ▼
+//!            Queued ◄─ Asleep ── time is up ──► 204
 //! ```
 //!
 //! A **run** is an ordinary call of each query, so leases, credentials, windows and retries all apply to it. A wait that
@@ -14,14 +14,18 @@
 //! Invariant: a wait that is asleep either has a time to run again, or its last run's read set is with a cache server
 //! that keeps up, and its app still has the code and the secrets of that run.
 
+mod effort;
+mod entrance;
+mod keys;
 mod link;
+mod places;
 mod question;
 mod quota;
 mod rest;
 mod run;
 mod wait;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
@@ -33,8 +37,9 @@ use hence_wire::message::wake::Wait as Message;
 use hence_wire::{Address, Io, Moment, Table};
 
 use crate::call::Directory;
-use crate::routing::Router;
-use crate::{Call, Problem, Response, Served, Ticket};
+use crate::routing::{ABANDONED_WAIT, Router};
+use crate::{Call, Problem, Response, Ticket};
+use effort::Effort;
 use link::Link;
 use question::Question;
 use quota::Quota;
@@ -52,6 +57,12 @@ const MAX_DOUBT_SPREAD: Duration = Duration::from_secs(4);
 const MAX_TORN_RUNS: u32 = 3;
 /// So many waits are seen to in one turn, so that calls are not held up.
 const WAITS_A_TURN: usize = 64;
+/// A turn concludes runs until their effort adds up to this, and begins as much of each app's reruns.
+const EFFORT_A_TURN: Duration = Duration::from_millis(1);
+/// A run of less effort is concluded at once, as that adds little to taking its answers.
+const SLIGHT_EFFORT: Duration = Duration::from_micros(100);
+/// How soon to look again whether the cache server has caught up.
+const LINK_RECHECK: Duration = Duration::from_millis(10);
 
 /// What the rest of the gateway knows at this moment.
 pub struct Context<'a> {
@@ -66,11 +77,17 @@ pub struct Context<'a> {
     pub floor: Option<Time>,
 }
 
+fn sum(tags: &[Tag]) -> u64 {
+    tags.iter().fold(0, |sum, tag| sum.wrapping_add(tag.0))
+}
+
 #[derive(Default)]
 pub struct Live {
     waits: Table<Ticket, Box<Wait>>,
     /// The wait and the query that each call under way is for.
     runs: Table<Ticket, (Ticket, usize)>,
+    /// The waits whose runs are over, and have yet to be concluded.
+    over: VecDeque<Ticket>,
     serial: u64,
     timers: BTreeSet<(Moment, Ticket)>,
     quotas: BTreeMap<Text, Quota>,
@@ -79,6 +96,8 @@ pub struct Live {
     /// The waits whose credentials a new map may have revoked.
     unchecked: BTreeSet<Ticket>,
     gateways: usize,
+    /// How many apps have reruns under way, or queued.
+    busy_apps: u32,
     /// The calls for the gateway to start, and their responses.
     pub calls: Vec<(Ticket, Call<String>)>,
     pub ended: Vec<(Ticket, Response, Option<Basis>)>,
@@ -103,10 +122,49 @@ impl Live {
         now: Moment,
     ) -> Result<(), Problem> {
         let mut wait = Wait::new(Question::of(call)?, directory, date, now)?;
-        wait.hold(0, self.quotas.entry(call.app.into()).or_default())?;
+        let quota = self.quotas.entry(call.app.into()).or_default();
+        let keys = if wait.question.wait.is_zero() { 0 } else { quota.entrance.keys_of(|| wait.hash(), now) };
+        wait.hold(keys, quota)?;
+        quota.entrance.enqueue(ticket, &wait.end_user);
         self.waits.insert(ticket, Box::new(wait));
-        self.run(ticket);
+        self.set_timer(ticket, now + entrance::MAX_WAIT);
         Ok(())
+    }
+
+    /// Starts the first runs that their apps have room for.
+    fn let_in(&mut self, now: Moment) {
+        let mut due = Vec::new();
+        for Quota { entrance, .. } in self.quotas.values_mut() {
+            while let Some(ticket) = entrance.dequeue() {
+                let Some(wait) = self.waits.get_mut(&ticket) else { continue };
+                wait.pass = Some(entrance.enter(&wait.end_user, wait.queries_at_once()));
+                due.push(ticket);
+            }
+        }
+        for ticket in due {
+            self.run(ticket);
+            self.set_timer(ticket, now + entrance::STALL);
+            if self.wait(ticket).is_abandoned {
+                self.wait(ticket).state.run().abandon(now);
+            }
+        }
+    }
+
+    /// Has a first run give its places back if it has had no answer since it was last looked at.
+    fn review_first_run(&mut self, ticket: Ticket, now: Moment) {
+        let wait = self.waits.get_mut(&ticket).expect("it is running");
+        let answered = wait.state.run().effort.queries;
+        if let Some(pass) =
+            wait.pass.take_if(|pass| std::mem::replace(&mut pass.answered, answered) == answered)
+        {
+            self.quotas
+                .get_mut(wait.question.app())
+                .expect("it has begun")
+                .entrance
+                .leave(&wait.end_user, pass);
+        }
+        let timer = if wait.pass.is_some() { now + entrance::STALL } else { Moment::NEVER };
+        self.set_timer(ticket, timer);
     }
 
     /// Makes a request a run of a live query, if it is for one of the `calls`.
@@ -146,18 +204,16 @@ impl Live {
         self.start_queries(ticket);
     }
 
-    /// Starts as many of a run's queries as may run. Takes the run out if it is over.
-    fn start_queries(&mut self, ticket: Ticket) -> Option<Run> {
-        let Wait { question, state: State::Running(run), .. } = &mut **self.waits.get_mut(&ticket)? else {
-            return None;
-        };
+    /// Starts as many of a run's queries as may run.
+    fn start_queries(&mut self, ticket: Ticket) {
+        let wait = self.waits.get_mut(&ticket).expect("it has not been answered");
+        let Wait { question, state: State::Running(run), .. } = &mut **wait else { return };
         while let Some(query) = run.next_query(question) {
             self.serial += 1;
             let call = crate::http::ticket_of_live_run(self.serial);
             self.runs.insert(call, (ticket, query));
             self.calls.push((call, question.call(query)));
         }
-        run.is_over().then(|| std::mem::take(&mut **run))
     }
 
     fn take_response(
@@ -168,13 +224,30 @@ impl Live {
     ) {
         let (ticket, query) = self.runs.remove(&call).expect("a call gets one response");
         let wait = self.waits.get_mut(&ticket).expect("a run outlasts its calls");
-        if let State::Running(run) = &mut wait.state {
-            run.take(&wait.question, query, response, basis);
-            run.stop_if_unwanted(&wait.question, io.now());
+        let run = wait.state.run();
+        run.take(&wait.question, query, response, basis);
+        run.stop_if_unwanted(&wait.question, io.now());
+        if !run.is_over(&wait.question) {
+            wait.hold_results(self.quotas.get_mut(wait.question.app()).expect("it has begun"));
         }
-        wait.hold_results(self.quotas.get_mut(wait.question.app()).expect("it has begun"));
-        let Some(run) = self.start_queries(ticket) else { return };
+        let run = wait.state.run();
+        if !run.is_over(&wait.question) {
+            self.start_queries(ticket);
+        } else if wait.question.is_batch && run.effort.time() > SLIGHT_EFFORT {
+            self.over.push_back(ticket);
+        } else {
+            self.conclude(ticket, context, io);
+        }
+    }
+
+    /// Answers a wait whose run is over, or puts it to sleep, or has it run again.
+    fn conclude(&mut self, ticket: Ticket, context: &Context, io: &mut dyn Io) {
         let wait = self.waits.get_mut(&ticket).expect("it has just run");
+        let run = std::mem::take(wait.state.run());
+        let quota = self.quotas.get_mut(wait.question.app()).expect("it has begun");
+        wait.hold_results(quota);
+        wait.pass.take().into_iter().for_each(|pass| quota.entrance.leave(&wait.end_user, pass));
+        quota.entrance.learn(run.effort);
         if run.is_behind_dates {
             let run = Run::catching_up(context.time.max(wait.woken_for));
             return self.begin_run(ticket, run);
@@ -185,7 +258,7 @@ impl Live {
         }
         let is_rerun = wait.last.is_some();
         if is_rerun {
-            self.quotas.get_mut(wait.question.app()).expect("it has waited").end_rerun(&wait.end_user);
+            quota.end_rerun(&wait.end_user, wait.effort_at_once());
         }
         // What is wrong with a batch's credential or tokens is no one query's outcome.
         let session = match wait.question.is_batch {
@@ -198,15 +271,24 @@ impl Live {
             .map(|at| at.since(context.time).min(2 * wait.question.wait));
         let gap = run.lacks_reads.then_some(POLL_GAP).into_iter().chain(to_expiry).min();
         let poll_at = gap.map(|gap| wait.rest.end.max(io.now() + gap));
+        let effort = run.effort;
         let verdict =
             if run.is_torn { Err(Problem::Unavailable) } else { run.conclude(&wait.question, session) };
+        // The cache server keeps the keys of a wait that has read the same again. After an answer it gets them anew.
+        if let Some(last) = &wait.last
+            && !matches!(&verdict, Ok(Verdict::Unchanged { tags, .. }) if sum(tags) == last.sum_of_tags)
+        {
+            let replacing = Effort { replaced_keys: effort.keys, ..Effort::default() };
+            quota.charge(replacing.time(), self.busy_apps, io.now());
+        }
         match verdict {
             Ok(Verdict::Changed(served)) => self.finish(ticket, Ok(served), io),
             Ok(Verdict::Unchanged { served, .. }) if io.now() >= wait.until => {
                 self.finish(ticket, Ok(served), io)
             }
             Ok(Verdict::Unchanged { served, snapshot, tags }) => {
-                if let Err(problem) = self.park(ticket, served, snapshot, tags, context, io) {
+                let last = LastRun { unchanged: served, snapshot, effort, sum_of_tags: sum(&tags) };
+                if let Err(problem) = self.park(ticket, last, tags, context, io) {
                     self.finish(ticket, Err(problem), io);
                 } else if let Some(due) = poll_at {
                     let wait = self.wait(ticket);
@@ -225,22 +307,27 @@ impl Live {
         }
     }
 
-    /// Puts a wait to sleep until one of these keys is written above `snapshot`.
+    /// Puts a wait to sleep until one of these keys is written above its last run's snapshot.
     fn park(
         &mut self,
         ticket: Ticket,
-        unchanged: Served,
-        snapshot: Time,
+        last: LastRun,
         tags: Vec<Tag>,
         context: &Context,
         io: &mut dyn Io,
     ) -> Result<(), Problem> {
+        if self.link.is_full(io) {
+            return Err(Problem::TooManyWaits);
+        }
+        let snapshot = last.snapshot;
         let wait = self.waits.get_mut(&ticket).expect("it has just run");
         let (timer, app) =
             (wait.end(context.directory, context.date, io.now())?, Text::from(wait.question.app()));
-        wait.hold(tags.len(), self.quotas.get_mut(&app).expect("it has begun"))?;
+        let quota = self.quotas.get_mut(&app).expect("it has begun");
+        wait.hold(tags.len(), quota)
+            .inspect_err(|_| quota.entrance.turn_away(wait.hash(), tags.len(), io.now()))?;
         wait.state = State::Asleep(Moment::NEVER);
-        if wait.last.replace(LastRun { unchanged, snapshot }).is_none() {
+        if wait.last.replace(last).is_none() {
             self.link.count_in();
         }
         self.set_timer(ticket, timer);
@@ -267,6 +354,12 @@ impl Live {
         wait.until = now;
         match &mut wait.state {
             State::Running(run) => run.abandon(now),
+            State::New(limit) => {
+                *limit = (now + ABANDONED_WAIT).min(*limit);
+                let limit = *limit;
+                wait.is_abandoned = true;
+                self.set_timer(ticket, limit);
+            }
             _ => self.set_timer(ticket, now),
         }
     }
@@ -335,11 +428,13 @@ impl Live {
 
     /// Ends a wait that is not running if its time is up or its credential is no good, and else queues it if it is due.
     fn review(&mut self, ticket: Ticket, context: &Context, io: &mut dyn Io) {
-        let Some(wait) = self.waits.get_mut(&ticket).filter(|it| !matches!(it.state, State::Running(_)))
-        else {
-            return;
-        };
-        let now = io.now();
+        let (now, Some(wait)) = (io.now(), self.waits.get_mut(&ticket)) else { return };
+        match wait.state {
+            State::New(limit) if now >= limit => return self.finish(ticket, Err(Problem::Busy), io),
+            State::Running(_) if now >= wait.timer => return self.review_first_run(ticket, now),
+            State::New(_) | State::Running(_) => return,
+            State::Asleep(_) | State::Queued => {}
+        }
         let mut timer = match wait.end(context.directory, context.date, now) {
             Err(problem) => return self.finish(ticket, Err(problem), io),
             Ok(_) if now >= wait.until => {
@@ -366,20 +461,27 @@ impl Live {
     /// Starts the reruns that their apps can afford. Returns when the next can be.
     fn rerun(&mut self, context: &Context, now: Moment) -> Moment {
         let (mut due, mut put_off) = (Vec::new(), Vec::new());
+        self.busy_apps = self.quotas.values().filter(|quota| quota.is_busy()).count() as u32;
         for (app, quota) in &mut self.quotas {
-            while quota.next_rerun() <= now
+            let mut effort = Duration::ZERO;
+            while effort < EFFORT_A_TURN
+                && quota.next_rerun() <= now
                 && let Some(ticket) = quota.dequeue()
             {
                 let Some(wait) = self.waits.get_mut(&ticket) else { continue };
                 let cpu = wait.cpu();
                 let executors = context.router.roster(app).slots.len()
                     / (self.gateways + context.guests.census.gateways).max(1);
-                if let Err(later) = quota.begin_rerun(&wait.end_user, cpu, executors as u32, now) {
+                if let Err(later) =
+                    quota.begin_rerun(&wait.end_user, (cpu, wait.effort_at_once()), executors as u32, now)
+                {
                     wait.state = State::Asleep(later);
                     wait.rest.put_off(later);
                     put_off.push((ticket, wait.timer.min(later)));
                     continue;
                 }
+                quota.charge(wait.effort(), self.busy_apps, now);
+                effort += wait.effort();
                 wait.rest.begin_after(cpu, now);
                 due.push(ticket);
             }
@@ -390,9 +492,10 @@ impl Live {
         self.quotas.values().map(Quota::next_rerun).min().unwrap_or(Moment::NEVER)
     }
 
-    /// Ends every wait that is not running, as this gateway cannot tell when it should run.
+    /// Ends every wait that is between runs, as this gateway cannot tell when it should run.
     fn give_up(&mut self, problem: Problem, io: &mut dyn Io) {
-        let waits = self.waits.iter().filter(|(_, wait)| !matches!(wait.state, State::Running(_)));
+        let waits =
+            self.waits.iter().filter(|(_, wait)| matches!(wait.state, State::Asleep(_) | State::Queued));
         let tickets = Vec::from_iter(waits.map(|(&ticket, _)| ticket));
         if !tickets.is_empty() {
             tracing::warn!("ending {} live queries' waits: {}", tickets.len(), problem.describe().2);
@@ -404,6 +507,11 @@ impl Live {
     pub fn poll(&mut self, context: &Context, io: &mut dyn Io) -> Moment {
         let now = io.now();
         std::mem::take(&mut self.ended).into_iter().for_each(|ended| self.take_response(ended, context, io));
+        let mut effort = Duration::ZERO;
+        while let Some(ticket) = self.over.pop_front_if(|_| effort < EFFORT_A_TURN) {
+            effort += self.wait(ticket).state.run().effort.time();
+            self.conclude(ticket, context, io);
+        }
         let mut next = Moment::NEVER;
         match context.floor {
             None => self.give_up(Problem::NoLease, io),
@@ -417,8 +525,9 @@ impl Live {
             let Some(ticket) = due.or_else(|| self.unchecked.pop_first()) else { break };
             self.review(ticket, context, io);
         }
-        next = next.min(self.rerun(context, now));
-        if self.unchecked.is_empty() {
+        self.let_in(now);
+        next = next.min(if self.link.is_behind(io) { now + LINK_RECHECK } else { self.rerun(context, now) });
+        if self.unchecked.is_empty() && self.over.is_empty() {
             self.timers.first().map_or(next, |&(at, _)| next.min(at))
         } else {
             now

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hence_lattice::Place;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -80,6 +81,18 @@ impl Question {
     /// Its credential and its tokens, as a call of no function.
     pub fn caller(&self) -> Call<&str> {
         self.call.map(String::as_str)
+    }
+
+    /// Tells it from other questions, whatever outcomes its client has. A collision may cost a refusal, but only while memory is short.
+    pub fn hash(&self, owner: Option<&str>) -> u64 {
+        let parts =
+            self.queries.iter().flat_map(|query| [query.function.as_str(), &query.arguments]).chain(owner);
+        parts.fold(0, |hash: u64, part| hash.rotate_left(7) ^ Place::of(part).0)
+    }
+
+    /// The size of the [call](Question::call) of one of its queries.
+    pub fn bytes_of(&self, query: usize) -> usize {
+        self.caller().bytes() + self.queries[query].arguments.len()
     }
 
     /// The ordinary call that runs one of its queries.

@@ -1,4 +1,4 @@
-//! What one app's waits may take: of the gateway's memory, and of the executors' time.
+//! What one app's waits may take: of the gateway's memory, of the executors' time, and of the [gateway's own](super::effort).
 //!
 //! Reruns queue by what they cost, and each queue gets the same share of that time. So a backlog of costly ones does not
 //! stand before a cheap one. Within a queue users take turns, and none has all the places.
@@ -9,31 +9,23 @@ use std::time::Duration;
 use hence_lattice::Text;
 use hence_wire::{Moment, SecretTable};
 
+use super::entrance::Entrance;
+use super::places::{Owner, Places};
 use crate::rota::Rota;
 use crate::{Problem, Ticket};
 
-/// Reruns get one part in so many of the executors' time.
+/// Reruns get one part in so many of the executors' time. All apps' together get as much of the gateway's.
 const TIME_SHARE: u32 = 4;
 /// They may run ahead of that by this long, so that a burst of changes is not slowed.
 const BURST: Duration = Duration::from_secs(1);
-/// So many fit in a lane's queue, even while the app has no executor.
-const MAX_RERUNNING: usize = 64;
 /// The longest that one rerun holds up all others. The rest of its cost holds up only its own user's costly ones.
 const MAX_CHARGE: Duration = Duration::from_secs(1);
 /// Where each queue but the first begins.
 const COSTS: [Duration; 3] =
     [Duration::from_millis(1), Duration::from_millis(10), Duration::from_millis(100)];
 
-/// Whose a wait is, as [`hence_wire::auth::Caller::scope`] tells.
-pub type Owner = Option<Text>;
-
 /// An end user, with an address if they have no credential.
 pub type Holder<'a> = (Option<&'a Text>, Option<IpAddr>);
-
-fn has_place(places: &SecretTable<Owner, usize>, owner: &Owner) -> bool {
-    let quarters = owner.as_ref().map_or(4, |user| if user.is_empty() { 3 } else { 1 });
-    places.get(owner).is_none_or(|&taken| taken < MAX_RERUNNING * quarters / 4)
-}
 
 #[derive(Default)]
 struct Queue {
@@ -96,17 +88,19 @@ fn deduct<Key: Eq + std::hash::Hash>(all: &mut SecretTable<Key, usize>, key: Opt
 pub struct Quota {
     /// For questions and read sets.
     pub waits: Budget<512, 256, 8>,
-    /// For the results of batches whose other queries are still running.
+    /// For the results and keys of batches whose other queries are still running.
     pub results: Budget<256, 64, 32>,
+    pub entrance: Entrance,
     /// The waits that are due to run again.
     queues: [Queue; COSTS.len() + 1],
     /// The virtual time at which the latest rerun began.
     used: Duration,
-    rerunning: usize,
+    /// Those of the reruns under way.
+    places: Places,
     /// When the reruns so far will have been paid for.
     paid_at: Moment,
-    /// How many of those under way are each owner's.
-    places: SecretTable<Owner, usize>,
+    /// The same for their effort.
+    effort_paid_at: Moment,
     /// When owners will have paid for what their reruns cost beyond [`MAX_CHARGE`], and how many more wait for that.
     debts: SecretTable<Owner, (Moment, u64)>,
 }
@@ -124,7 +118,7 @@ impl Quota {
     }
 
     pub fn dequeue(&mut self) -> Option<Ticket> {
-        let may = |owner: &Owner| has_place(&self.places, owner);
+        let may = |owner: &Owner| self.places.has_room_for(owner);
         self.queues
             .iter_mut()
             .filter(|it| it.waits.callers().any(may))
@@ -136,18 +130,28 @@ impl Quota {
     /// When the next may run.
     pub fn next_rerun(&self) -> Moment {
         let mut owners = self.queues.iter().flat_map(|it| it.waits.callers());
-        if !owners.any(|owner| has_place(&self.places, owner)) || self.rerunning >= MAX_RERUNNING {
+        if self.places.is_full() || !owners.any(|owner| self.places.has_room_for(owner)) {
             return Moment::NEVER;
         }
-        Moment(self.paid_at.0.saturating_sub(BURST.as_micros() as u64))
+        Moment(self.paid_at.max(self.effort_paid_at).0.saturating_sub(BURST.as_micros() as u64))
     }
 
-    /// Counts a rerun that should take `cpu`, on a gateway that has so many `executors` to itself. Fails, with when to
-    /// try again, if it is costly and its owner is in debt.
+    /// Whether it has reruns under way, or queued.
+    pub fn is_busy(&self) -> bool {
+        !self.places.is_empty() || self.next_rerun() < Moment::NEVER
+    }
+
+    /// Counts a rerun's effort, while so many apps [are busy](Quota::is_busy).
+    pub fn charge(&mut self, effort: Duration, apps: u32, now: Moment) {
+        self.effort_paid_at = self.effort_paid_at.max(now) + effort * TIME_SHARE * apps.max(1);
+    }
+
+    /// Counts a rerun that should take `cpu`, with so much `effort` at once, on a gateway that has so many `executors` to itself.
+    /// Fails, with when to try again, if it is costly and its owner is in debt.
     pub fn begin_rerun(
         &mut self,
         owner: &Owner,
-        cpu: Duration,
+        (cpu, effort): (Duration, Duration),
         executors: u32,
         now: Moment,
     ) -> Result<(), Moment> {
@@ -162,18 +166,15 @@ impl Quota {
             }
             self.debts.insert(owner.clone(), (now + (cpu - shared) * TIME_SHARE / executors, 0));
         }
-        self.rerunning += 1;
-        *self.places.entry(owner.clone()).or_default() += 1;
+        self.places.take(owner, effort);
         self.used = self.queue_for(cpu).used;
         self.queue_for(cpu).used += shared;
         self.paid_at = self.paid_at.max(now) + shared * TIME_SHARE / executors;
         Ok(())
     }
 
-    pub fn end_rerun(&mut self, owner: &Owner) {
-        self.rerunning -= 1;
-        let taken = self.places.remove(owner).expect("a rerun ends once");
-        self.places.extend((taken > 1).then(|| (owner.clone(), taken - 1)));
+    pub fn end_rerun(&mut self, owner: &Owner, effort: Duration) {
+        self.places.give_back(owner, effort);
     }
 }
 
@@ -186,11 +187,24 @@ mod tests {
         let (mut quota, mut cpu) = (Quota::default(), Duration::ZERO);
         quota.enqueue(0, &None, cpu);
         while quota.next_rerun() < Moment(0) + Duration::from_secs(99) {
-            quota.begin_rerun(&None, Duration::from_millis(1), 2, quota.next_rerun()).unwrap();
-            quota.end_rerun(&None);
+            quota
+                .begin_rerun(&None, (Duration::from_millis(1), Duration::ZERO), 2, quota.next_rerun())
+                .unwrap();
+            quota.end_rerun(&None, Duration::ZERO);
             cpu += Duration::from_millis(1);
         }
         assert_eq!(cpu, Duration::from_secs(2 * 100 / 4));
+    }
+
+    #[test]
+    fn two_apps_reruns_take_an_eighth_of_the_gateways_time_each_however_many_executors_they_have() {
+        let (mut quota, mut effort) = (Quota::default(), Duration::ZERO);
+        quota.enqueue(0, &None, Duration::ZERO);
+        while quota.next_rerun() < Moment(0) + Duration::from_secs(7) {
+            quota.charge(Duration::from_millis(1), 2, quota.next_rerun());
+            effort += Duration::from_millis(1);
+        }
+        assert_eq!(effort, Duration::from_secs(1));
     }
 
     #[test]
@@ -201,8 +215,8 @@ mod tests {
         let mut runs = [0; 2];
         for _ in 0..505 {
             let kind = quota.dequeue().unwrap() as usize;
-            quota.begin_rerun(&None, costs[kind], 1, Moment(0)).unwrap();
-            quota.end_rerun(&None);
+            quota.begin_rerun(&None, (costs[kind], Duration::ZERO), 1, Moment(0)).unwrap();
+            quota.end_rerun(&None, Duration::ZERO);
             runs[kind] += 1;
         }
         assert_eq!(runs, [500, 5]);
@@ -212,19 +226,22 @@ mod tests {
     fn a_costly_rerun_is_paid_for_by_its_own_user() {
         let (mut quota, [ada, bob]) = (Quota::default(), ["ada", "bob"].map(|id| Some(id.into())));
         let (now, cpu) = (Moment(0), Duration::from_secs(12));
-        quota.begin_rerun(&ada, cpu, 1, now).unwrap();
+        quota.begin_rerun(&ada, (cpu, Duration::ZERO), 1, now).unwrap();
         quota.enqueue(0, &bob, cpu);
         assert_eq!(quota.next_rerun(), now);
-        assert_eq!(quota.begin_rerun(&ada, cpu, 1, now), Err(now + Duration::from_secs(47)));
-        assert_eq!(quota.begin_rerun(&ada, COSTS[0], 1, now), Ok(()));
-        assert_eq!(quota.begin_rerun(&bob, cpu, 1, now), Ok(()));
+        assert_eq!(
+            quota.begin_rerun(&ada, (cpu, Duration::ZERO), 1, now),
+            Err(now + Duration::from_secs(47))
+        );
+        assert_eq!(quota.begin_rerun(&ada, (COSTS[0], Duration::ZERO), 1, now), Ok(()));
+        assert_eq!(quota.begin_rerun(&bob, (cpu, Duration::ZERO), 1, now), Ok(()));
     }
 
     #[test]
     fn a_debtors_costly_reruns_wake_in_the_order_in_which_they_came() {
         let mut quota = Quota::default();
-        let [first, second, third] =
-            [(); 3].map(|()| quota.begin_rerun(&None, Duration::from_secs(1), 1, Moment(0)));
+        let [first, second, third] = [(); 3]
+            .map(|()| quota.begin_rerun(&None, (Duration::from_secs(1), Duration::ZERO), 1, Moment(0)));
         assert!(first.is_ok() && second.unwrap_err() < third.unwrap_err());
     }
 
@@ -235,10 +252,21 @@ mod tests {
         quota.enqueue(1, &owners[1], COSTS[0]);
         let mut begun = Vec::new();
         while let Some(wait) = quota.dequeue() {
-            quota.begin_rerun(&owners[wait as usize], COSTS[0], 1, Moment(0)).unwrap();
+            quota.begin_rerun(&owners[wait as usize], (COSTS[0], Duration::ZERO), 1, Moment(0)).unwrap();
             begun.push(wait);
         }
         assert_eq!((begun[1], begun.len(), quota.next_rerun()), (1, 17, Moment::NEVER));
+    }
+
+    #[test]
+    fn few_reruns_of_much_effort_are_under_way_at_once() {
+        let mut quota = Quota::default();
+        quota.enqueue(0, &None, Duration::ZERO);
+        for _ in 0..8 {
+            assert_eq!(quota.next_rerun(), Moment(0));
+            quota.begin_rerun(&None, (Duration::ZERO, Duration::from_millis(1)), 1, Moment(0)).unwrap();
+        }
+        assert_eq!(quota.next_rerun(), Moment::NEVER);
     }
 
     #[test]

@@ -10,15 +10,16 @@ use hence_wire::Moment;
 use hence_wire::message::invoke::{LiveView, Outcome, Request, Stats};
 use hence_wire::message::wake::ReadSet;
 
+use super::effort::Effort;
+use super::keys::Keys;
 use super::question::Question;
 use crate::http::Reply;
 use crate::routing::ABANDONED_WAIT;
 use crate::{Problem, Response, Served};
 
 /// As many as one user may have in a lane.
-const MAX_RUNNING: usize = 16;
+pub const MAX_RUNNING: usize = 16;
 /// For all of a batch together.
-const MAX_KEYS: usize = 5 * ReadSet::MAX_KEYS;
 const MAX_RESULT_BYTES: usize = 16 << 20;
 
 /// What a query's outcome rests on.
@@ -39,10 +40,14 @@ pub struct Run {
     latest_now: Time,
     started: usize,
     running: usize,
+    /// The queries that an overload has refused and that are to run again, and how many it has refused in all.
+    refused: Vec<usize>,
+    refusals: usize,
     /// Each query that has an outcome which its client lacks, and that outcome's digest.
     changed: Vec<(usize, Response, String)>,
     changed_bytes: usize,
-    tags: Vec<Tag>,
+    keys: Keys,
+    pub effort: Effort,
     pub stats: Stats,
     failure: Option<Problem>,
     /// Its queries may have run on different views or code, so it does not count.
@@ -86,27 +91,32 @@ impl Run {
 
     /// Takes the next query that may start.
     pub fn next_query(&mut self, question: &Question) -> Option<usize> {
-        let room = if self.view.is_some() && self.unwanted_at.is_none() { MAX_RUNNING } else { 1 };
+        let is_wide = self.view.is_some() && self.unwanted_at.is_none();
+        let room = if is_wide { MAX_RUNNING.saturating_sub(self.refusals).max(1) } else { 1 };
         (self.has_more_to_start(question) && self.running < room).then(|| {
             self.running += 1;
-            self.started += 1;
-            self.started - 1
+            self.refused.pop().unwrap_or_else(|| {
+                self.started += 1;
+                self.started - 1
+            })
         })
     }
 
     fn has_more_to_start(&self, question: &Question) -> bool {
-        self.started < question.queries.len() && self.failure.is_none() && !self.is_torn
+        (self.started < question.queries.len() || !self.refused.is_empty())
+            && self.failure.is_none()
+            && !self.is_torn
     }
 
-    /// The size of the results that it must keep while other queries run.
-    pub fn kept_bytes(&self, question: &Question) -> usize {
-        if self.running > 0 || self.has_more_to_start(question) { self.changed_bytes } else { 0 }
+    /// The size of the results and the keys that it keeps.
+    pub fn kept_bytes(&self) -> usize {
+        self.changed_bytes + self.keys.bytes()
     }
 
     /// Has it end with a problem, unless it has one already.
     pub fn fail(&mut self, problem: Problem) {
         self.failure.get_or_insert(problem);
-        (self.changed, self.changed_bytes) = (Vec::new(), 0);
+        (self.changed, self.changed_bytes, self.keys) = Default::default();
     }
 
     /// Its client has hung up, as one does after each of its own writes. It may still be listening, so the run goes on
@@ -122,9 +132,8 @@ impl Run {
         }
     }
 
-    /// Whether it is over, once no more of its queries may start.
-    pub fn is_over(&self) -> bool {
-        self.running == 0
+    pub fn is_over(&self, question: &Question) -> bool {
+        self.running == 0 && !self.has_more_to_start(question)
     }
 
     /// Gives its view to a request whose token has been raised to the floor.
@@ -144,8 +153,18 @@ impl Run {
     /// Takes a query's response. A refusal that no retry would change is that query's outcome, if it is one of a batch.
     pub fn take(&mut self, question: &Question, query: usize, mut response: Response, basis: Option<Basis>) {
         self.running -= 1;
+        self.effort.queries += 1;
+        self.effort.bytes += question.bytes_of(query);
         if self.failure.is_some() {
             return;
+        }
+        // To end now would waste the queries that have run. This one comes back as a retry, and so gets its turn.
+        if matches!(response, Err(Problem::Overloaded(_) | Problem::Busy))
+            && self.view.is_some()
+            && self.refusals < MAX_RUNNING + self.started
+        {
+            self.refusals += 1;
+            return self.refused.push(query);
         }
         if let (Ok(served), Some(Basis { view, now, reads })) = (&response, basis) {
             self.count(served.stats);
@@ -158,7 +177,12 @@ impl Run {
             self.is_torn |= *first != view && rules::holds(796) || self.is_behind_dates;
             self.expires = self.expires.into_iter().chain(reads.dates.next_end()).min();
             match reads.into_tags() {
-                Some(tags) => self.add_tags(tags),
+                Some(tags) => {
+                    self.effort.keys += tags.len();
+                    if let Err(problem) = self.keys.add(tags) {
+                        return self.fail(problem);
+                    }
+                }
                 None => (response, self.lacks_reads) = (Err(Problem::TooManyKeys), true),
             }
         }
@@ -169,6 +193,7 @@ impl Run {
         }
         let reply = Reply::to_call(&response, None);
         let digest = digest_of(&reply);
+        self.effort.bytes += reply.body.len();
         if question.queries[query].unless.as_ref() != Some(&digest) {
             self.changed_bytes += reply.body.len();
             self.changed.push((query, response, digest));
@@ -186,31 +211,22 @@ impl Run {
         self.stats.cpu += stats.cpu;
     }
 
-    fn add_tags(&mut self, tags: Vec<Tag>) {
-        // Both are sorted, which this sort takes linear time over.
-        self.tags.extend(tags);
-        self.tags.sort();
-        self.tags.dedup();
-        if self.tags.len() > MAX_KEYS {
-            self.fail(Problem::TooManyKeys);
-        }
-    }
-
     /// `session` is the client's own token, which stands for the run's if every query was refused.
     pub fn conclude(
         mut self,
         question: &Question,
         session: Result<String, Problem>,
     ) -> Result<Verdict, Problem> {
-        assert!(self.is_over() && !self.is_torn, "only a whole run on one view may be shown");
+        assert!(self.is_over(question) && !self.is_torn, "only a whole run on one view may be shown");
         if let Some(problem) = self.failure {
             return Err(problem);
         }
+        let tags = self.keys.into_tags()?;
         let (view, token) = self.view.unwrap_or((View::at(self.at_least), session?));
         if self.changed.is_empty() {
             let digest = question.queries[0].unless.clone().filter(|_| !question.is_batch);
             let served = Served { digest, is_unchanged: true, stats: self.stats, ..Served::empty(token) };
-            return Ok(Verdict::Unchanged { served, snapshot: view.snapshot(), tags: self.tags });
+            return Ok(Verdict::Unchanged { served, snapshot: view.snapshot(), tags });
         }
         if !question.is_batch {
             let (_, response, digest) = self.changed.remove(0);

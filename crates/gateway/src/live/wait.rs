@@ -6,10 +6,13 @@ use hence_causal::Time;
 use hence_lattice::Text;
 use hence_wire::Moment;
 
+use super::effort::Effort;
+use super::entrance::Pass;
+use super::places::Owner;
 use super::question::Question;
-use super::quota::{Holder, Owner, Quota};
+use super::quota::{Holder, Quota};
 use super::rest::Rest;
-use super::run::Run;
+use super::run::{MAX_RUNNING, Run};
 use crate::call::Directory;
 use crate::credentials::Credential;
 use crate::{Problem, Served};
@@ -19,10 +22,19 @@ const WAIT_BYTES: usize = 1024;
 const KEY_BYTES: usize = 96;
 
 pub enum State {
+    /// It is at its app's [entrance](super::entrance), and is refused if it still is then.
+    New(Moment),
     Running(Box<Run>),
     /// With when it is to run again.
     Asleep(Moment),
     Queued,
+}
+
+impl State {
+    pub fn run(&mut self) -> &mut Run {
+        let State::Running(run) = self else { unreachable!("a run outlasts its calls") };
+        run
+    }
 }
 
 pub struct Wait {
@@ -35,6 +47,9 @@ pub struct Wait {
     /// The latest write that it has been woken for.
     pub woken_for: Time,
     pub torn_runs: u32,
+    pub pass: Option<Pass>,
+    /// Whether its client hung up before its first run.
+    pub is_abandoned: bool,
     pub last: Option<LastRun>,
     pub rest: Rest,
     /// Whose quota it counts against, besides its app's, and by how much.
@@ -47,6 +62,9 @@ pub struct Wait {
 pub struct LastRun {
     pub unchanged: Served,
     pub snapshot: Time,
+    pub effort: Effort,
+    /// Tells whether the next has read the same keys, which only its cost depends on.
+    pub sum_of_tags: u64,
 }
 
 impl Wait {
@@ -59,7 +77,9 @@ impl Wait {
             result_bytes: 0,
             until: now + question.wait,
             question,
-            state: State::Queued,
+            state: State::New(now + super::entrance::MAX_WAIT),
+            pass: None,
+            is_abandoned: false,
             timer: Moment::NEVER,
             woken_for: Time::ZERO,
             torn_runs: 0,
@@ -81,16 +101,34 @@ impl Wait {
         self.last.as_ref().map_or(Duration::ZERO, |last| last.unchanged.stats.cpu)
     }
 
+    /// What that took of the gateway's own machine.
+    pub fn effort(&self) -> Duration {
+        self.last.as_ref().map_or(Duration::ZERO, |last| last.effort.time())
+    }
+
+    /// The same of as many of its queries as run at once.
+    pub fn effort_at_once(&self) -> Duration {
+        self.effort() * self.queries_at_once() as u32 / self.question.queries.len() as u32
+    }
+
+    pub fn queries_at_once(&self) -> usize {
+        self.question.queries.len().min(MAX_RUNNING)
+    }
+
+    pub fn hash(&self) -> u64 {
+        self.question.hash(self.end_user.as_deref())
+    }
+
     /// Counts the memory that it takes with a read set of so many keys, in place of what it took before.
     pub fn hold(&mut self, keys: usize, quota: &mut Quota) -> Result<(), Problem> {
         let bytes = WAIT_BYTES + self.question.bytes + KEY_BYTES * keys;
         quota.waits.resize(holder(&self.end_user, &self.question), &mut self.bytes, bytes)
     }
 
-    /// Counts the results that its run keeps until it is over. That fails if there is no room for them.
+    /// Counts the results and keys that its run keeps. That fails if there is no room for them.
     pub fn hold_results(&mut self, quota: &mut Quota) {
-        let State::Running(run) = &mut self.state else { return };
-        let bytes = run.kept_bytes(&self.question);
+        let run = self.state.run();
+        let bytes = run.kept_bytes();
         if let Err(problem) =
             quota.results.resize(holder(&self.end_user, &self.question), &mut self.result_bytes, bytes)
         {

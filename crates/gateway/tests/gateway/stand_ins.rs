@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hence_causal::Time;
+use hence_lattice::Tag;
 use hence_wire::auth::Access;
 use hence_wire::flow::{Overloaded, Resource, Wait};
 use hence_wire::guest::GuestSample;
@@ -14,6 +15,7 @@ use hence_wire::message::invoke::{
     Answer, Bundle, IdempotencyKey, Invoke, Load, Outcome, Refusal, Request, Roster, Stats,
 };
 use hence_wire::message::probe::{Neighbour, Reading};
+use hence_wire::message::wake::ReadSet;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer, Settings};
 
 pub const BARRIER: Time = Time(1000);
@@ -225,6 +227,8 @@ pub struct Executor {
     /// Whether its queue is in the network, so that it knows of no wait itself.
     pub is_unaware: bool,
     pub refusals: usize,
+    /// How many keys each live query reads.
+    pub keys: u64,
     pub seen: Vec<Request>,
     /// The ids of the requests that it was told to drop. It runs them all the same.
     pub cancelled: Vec<u64>,
@@ -241,6 +245,7 @@ impl Default for Executor {
             refusal: None,
             is_unaware: false,
             refusals: 0,
+            keys: 0,
             seen: Vec::new(),
             cancelled: Vec::new(),
             queue: VecDeque::new(),
@@ -317,6 +322,8 @@ impl Machine for Executor {
                 matches!(&outcome, Outcome::Returned(text) if &**text == SAVED)
                     .then(|| hence_causal::Stamp::new(BARRIER, 0)),
             );
+            let mut reads = ReadSet::default();
+            (0..self.keys).for_each(|key| reads.add(Tag(key)));
             let answer = Answer {
                 now: Default::default(),
                 outcome,
@@ -326,7 +333,7 @@ impl Machine for Executor {
                 time_left,
                 stats,
                 spans: Vec::new(),
-                reads: Default::default(),
+                reads,
             };
             io.send(to, Invoke::Reply { id: request.id, reply: Ok(answer), load: self.load() }.into());
         }
