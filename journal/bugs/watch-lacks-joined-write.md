@@ -8,9 +8,11 @@
 
 **Tests.** `sdk/test/watch.test.mjs`.
 
-**What it cost.** One more request after a join. Watches give nothing for as long as new tokens are joined faster than answers come.
+**What it cost.** One more request after a join.
 
 **Found by** an independent test.
 
-**Why joins can still starve them.** A mutation's caller can be kept waiting until an answer has come, but `join` returns at once. If every answer was asked for before the latest join, each may lack a joined write,
-and tokens are opaque, so the client cannot tell. It must drop them or break the promise. It tells `onError` after `giveUpAfterMs`.
+**That let joins starve them.** A mutation's caller can be kept waiting until an answer has come, but `join` returns at once. If every answer was asked for before the latest join, each may lack a joined write,
+and tokens are opaque, so the client cannot tell. No client can both show results and have each hold the latest join.
+So once two answers in a row have been dropped and a second has passed, the next is shown, and the client asks again at once. That result holds all that was joined before it was asked for, as a call's does.
+The test is `joins that overtake every answer…`.

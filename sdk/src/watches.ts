@@ -14,6 +14,9 @@ const LONGEST_PAUSE_MS = 30_000;
 /** The longest that a mutation's caller is kept waiting for the watches: at first, and once answers have proved slower. */
 const FIRST_HOLD_MS = 1000;
 const MAX_HOLD_MS = 15_000;
+/** An answer that a join has overtaken is dropped, unless so many in a row have been, over so long a time. */
+const MAX_OVERTAKEN = 2;
+const MAX_OVERTAKEN_MS = 1000;
 
 export interface Watch {
   name: string;
@@ -66,6 +69,8 @@ export class Watches {
   /** Since when the results have lacked a new watch or one of the client's writes. */
   #staleSince?: number;
   #holdMs = FIRST_HOLD_MS;
+  /** How many answers in a row joins have overtaken, and when the first came. */
+  #overtaken?: { count: number; since: number };
   #user?: { id: unknown };
 
   /** `joins` counts the other sessions that the client's has joined. */
@@ -160,7 +165,7 @@ export class Watches {
       }
     }
     stopListening();
-    this.#turn = this.#staleSince = undefined;
+    this.#turn = this.#staleSince = this.#overtaken = undefined;
     this.#wakeWaiting();
   }
 
@@ -169,9 +174,11 @@ export class Watches {
       `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(digest ?? null)}}`;
     const [joins, began] = [this.#joins(), performance.now()];
     const outcomes = await this.#ask(`[${watches.map(item).join(",")}]`, waitMs, signal);
-    if (this.#joins() !== joins) this.#askAgain();
+    const isOvertaken = this.#joins() !== joins;
+    if (isOvertaken && !this.#isStarvedByJoins()) this.#askAgain();
     signal.throwIfAborted();
-    this.#staleSince = undefined;
+    this.#staleSince = isOvertaken ? performance.now() : undefined;
+    this.#overtaken = undefined;
     if (!waitMs && performance.now() - began < FIRST_HOLD_MS) this.#holdMs = FIRST_HOLD_MS;
     watches.forEach((watch, index) => {
       const outcome = outcomes?.[index] ?? (watch.hasFailed && watch.digest && watch.kept ? (JSON.parse(watch.kept) as Outcome) : null);
@@ -183,6 +190,12 @@ export class Watches {
     });
     for (const observer of this.#observers) observer.answered();
     this.#wakeWaiting();
+  }
+
+  /** Counts an answer that was asked for before a join. Unlike a mutation's caller, a join cannot be kept waiting to let one through. */
+  #isStarvedByJoins(): boolean {
+    const overtaken = (this.#overtaken ??= { count: 0, since: performance.now() });
+    return overtaken.count++ >= MAX_OVERTAKEN && performance.now() - overtaken.since >= MAX_OVERTAKEN_MS;
   }
 
   #reportStarvation(): void {

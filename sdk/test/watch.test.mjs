@@ -190,14 +190,17 @@ test("a mutation that is held for the watches gives no outcome to the next user"
   await assert.rejects(held, { code: "no_token" });
 });
 
-test("known issue: joins in quick succession starve the watches", async (t) => {
-  const one = await watched(t), hence = client([one]), a = watch(t, hence, "a");
-  for (let round = 1; round <= 10; round++) {
+test("joins that overtake every answer do not stop the watches", async (t) => {
+  const one = await watched(t), hence = client([one], { patienceMs: 60_000 }), a = watch(t, hence, "a");
+  for (let round = 1; round <= 3; round++) {
     const request = await one.next();
-    if (round < 10) hence.session.join(`late${round}`);
+    hence.session.join(`late${round}`);
+    if (round === 3) await sleep(1100);
     request.answer(`t${round}`, { digest: `${round}`, result: round });
   }
-  assert.equal(await a.next(), 10);
+  assert.equal(await a.next(), 3);
+  const again = await one.next();
+  assert.deepEqual([again.wait, again.session], ["0", "late3,t3"]);
 });
 
 test("a large result is not fetched again after a refusal, and is still given afresh", async (t) => {
