@@ -42,6 +42,7 @@ mod rota;
 mod route_key;
 mod routing;
 mod secrets;
+mod send_window;
 mod sends;
 mod steps;
 mod stutter;

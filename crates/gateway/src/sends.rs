@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use hence_jobs::outgoing::{CLAIM, Exchange, IDEMPOTENCY_KEY, Incoming};
+use hence_jobs::outgoing::{CLAIM, Exchange, IDEMPOTENCY_KEY, Incoming, TIMEOUT};
 use hence_jobs::steps::Saved;
 use hence_lattice::Text;
 use hence_wire::map::Map;
@@ -13,10 +13,15 @@ use hence_wire::message::dispatch::{Action, NotSaved, Order};
 use hence_wire::message::invoke::Answer;
 use hence_wire::{Moment, Table};
 
+use crate::send_window::SendWindow;
 use crate::{Permit, Problem, Ticket};
 
 /// From one app to one origin. More stay in the stores meanwhile.
 const MAX_AT_ONCE: usize = 256;
+/// No more are claimed while one has waited this long for its [window](SendWindow).
+const LONG_WAIT: Duration = Duration::from_secs(2);
+/// One that still waits when its claim has only this much left is not sent. It is claimed again, and has used no try.
+const TIME_NEEDED: Duration = TIMEOUT.saturating_add(Duration::from_secs(5));
 /// After a response could not be saved.
 const PAUSE: Duration = Duration::from_millis(250);
 /// In this long a trouble is logged once, and an app has at most this many logged.
@@ -60,12 +65,19 @@ pub struct Try {
     exchange: Exchange,
     /// By then its claim has run out.
     deadline: Moment,
+    /// Its app and its origin.
+    destination: (Text, Text),
+    is_in_window: bool,
+    /// The size of the response that is to be saved, and when that came.
+    response: Option<(usize, Moment)>,
 }
 
-impl Try {
-    fn destination(&self) -> (Text, Text) {
-        (self.order.app.clone(), self.exchange.request.origin().into())
-    }
+#[derive(Default)]
+struct Destination {
+    tries: usize,
+    window: SendWindow,
+    /// Whether one has waited long for that.
+    is_backlogged: bool,
 }
 
 pub struct Sends {
@@ -76,14 +88,14 @@ pub struct Sends {
     responses: Receiver<(Ticket, Fate)>,
     /// Those with a step under way, by its ticket.
     stepping: Table<Ticket, Try>,
-    /// Those that wait for a lease, or for their app's jobs to be resumed.
+    /// Those that wait for a lease, for their window, or for their app's jobs to be resumed.
     claimed: Vec<(Ticket, Try)>,
     /// Those that have left, by their claims' tickets.
     sent: Table<Ticket, Try>,
     /// Those whose responses are to be saved, each from some moment on.
     answered: VecDeque<(Moment, Try)>,
-    /// How many of all those there are, by app and origin.
-    counts: Table<(Text, Text), usize>,
+    /// Those of all these.
+    destinations: Table<(Text, Text), Destination>,
     /// By app, the troubles that are not logged again before `next_log`.
     logged: Table<Text, Vec<String>>,
     next_log: Moment,
@@ -92,7 +104,7 @@ pub struct Sends {
 
 impl Default for Sends {
     fn default() -> Sends {
-        let ((replies, responses), (stepping, sent, answered, counts, logged)) =
+        let ((replies, responses), (stepping, sent, answered, destinations, logged)) =
             (channel(), Default::default());
         let deliver = Box::new(|it: Delivery| it.reply.send(Err("this gateway has no way out".into())));
         Sends {
@@ -103,7 +115,7 @@ impl Default for Sends {
             stepping,
             sent,
             answered,
-            counts,
+            destinations,
             logged,
             next_log: Moment(0),
             tries: 0,
@@ -126,13 +138,27 @@ impl Sends {
         };
         self.tries += 1;
         *claimant = incarnation.wrapping_add(self.tries);
-        let new = Try { order: order.clone(), exchange, deadline: now + Duration::from_millis(CLAIM) };
-        let count = self.counts.entry(new.destination()).or_default();
-        if *count == MAX_AT_ONCE {
-            return Err(NotSaved::Refused(format!("{} is slow to answer", new.exchange.request.origin())));
+        let origin = exchange.request.origin();
+        let destination = (order.app.clone(), Text::from(origin));
+        let Destination { tries, is_backlogged, .. } =
+            self.destinations.entry(destination.clone()).or_default();
+        if *tries == MAX_AT_ONCE {
+            return Err(NotSaved::Refused(format!("{origin} is slow to answer")));
+        } else if *is_backlogged && exchange.then.is_some() {
+            return Err(NotSaved::Refused(format!(
+                "the responses of {origin} are slow to come, or to be saved"
+            )));
         }
-        *count += 1;
-        Ok(Some(new))
+        *tries += 1;
+        let deadline = now + Duration::from_millis(CLAIM);
+        Ok(Some(Try {
+            order: order.clone(),
+            exchange,
+            deadline,
+            destination,
+            is_in_window: false,
+            response: None,
+        }))
     }
 
     /// Takes the ticket of a try's step, or `None` if that could not be started.
@@ -142,18 +168,25 @@ impl Sends {
             None if matches!(attempt.order.step.action, Action::Sent { .. }) && now < attempt.deadline => {
                 self.answered.push_back((now + PAUSE, attempt))
             }
-            None => self.forget(&attempt),
+            None => self.forget(&attempt, now),
         }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.counts.values().all(|&count| count == 0)
+        self.destinations.is_empty()
     }
 
-    fn forget(&mut self, attempt: &Try) {
-        let destination = attempt.destination();
-        let others = self.counts.remove(&destination).expect("it was admitted") - 1;
-        self.counts.extend((others > 0).then_some((destination, others)));
+    fn forget(&mut self, attempt: &Try, now: Moment) {
+        let Destination { tries, window, .. } =
+            self.destinations.get_mut(&attempt.destination).expect("it was admitted");
+        if attempt.is_in_window {
+            attempt.response.into_iter().for_each(|(bytes, came)| window.saved(bytes, came, now));
+            window.leave();
+        }
+        *tries -= 1;
+        if *tries == 0 {
+            self.destinations.remove(&attempt.destination);
+        }
     }
 
     /// Takes the end of any step. A claim's answer comes only once its barrier has been cleared.
@@ -162,14 +195,14 @@ impl Sends {
         let (saved, claimed) = match result {
             Ok(answer) => (Saved::of(&answer.outcome), answer.barrier),
             // Another has taken the step.
-            Err(Problem::KeyReused) => return self.forget(&attempt),
+            Err(Problem::KeyReused) => return self.forget(&attempt, now),
             Err(_) => return self.await_step(attempt, None, now),
         };
         let Order { step, snapshot, start, .. } = &mut attempt.order;
         let claim = saved.and_then(|it| it.claimant.zip(it.claimed_until));
         let (job, at) = match (step.action, claim) {
             (Action::Send { job, claimant, .. }, Some((first, at))) if first == claimant => (job, at),
-            _ => return self.forget(&attempt),
+            _ => return self.forget(&attempt, now),
         };
         step.action = Action::Sent { job, at };
         step.number += 1;
@@ -178,11 +211,29 @@ impl Sends {
         self.claimed.push((ticket, attempt));
     }
 
-    /// Takes out what has been claimed, except what is to wait for its app's jobs to be resumed.
+    /// Takes out what has been claimed, except what is to wait for its window, or for its app's jobs to be resumed.
     pub fn take_claimed(&mut self, map: &Map, now: Moment) -> Vec<(Ticket, Try)> {
-        let waits =
-            |it: &Try| now < it.deadline && map.apps.get(&it.order.app).is_some_and(|app| app.jobs_paused);
-        self.claimed.extract_if(.., |(_, attempt)| !waits(attempt)).collect()
+        let mut taken = Vec::new();
+        self.destinations.values_mut().for_each(|it| it.is_backlogged = false);
+        for (ticket, mut attempt) in std::mem::take(&mut self.claimed) {
+            let is_paused = map.apps.get(&attempt.order.app).is_some_and(|app| app.jobs_paused);
+            let destination = self.destinations.get_mut(&attempt.destination).expect("it was admitted");
+            let time_left = attempt.deadline.since(now);
+            if is_paused && now < attempt.deadline {
+                self.claimed.push((ticket, attempt));
+            } else if attempt.exchange.then.is_none() || attempt.is_in_window {
+                taken.push((ticket, attempt));
+            } else if destination.window.enter() {
+                attempt.is_in_window = true;
+                taken.push((ticket, attempt));
+            } else if time_left < TIME_NEEDED {
+                self.forget(&attempt, now);
+            } else {
+                destination.is_backlogged |= time_left + LONG_WAIT < Duration::from_millis(CLAIM);
+                self.claimed.push((ticket, attempt));
+            }
+        }
+        taken
     }
 
     pub fn put_back(&mut self, ticket: Ticket, attempt: Try) {
@@ -194,7 +245,7 @@ impl Sends {
         let Order { app, namespace, step, .. } = &attempt.order;
         let app = map.apps.get(app).filter(|it| it.manifest.namespace(app) == namespace.as_str());
         let (Action::Sent { job, .. }, Some(app), true) = (step.action, app, now < attempt.deadline) else {
-            return self.forget(&attempt);
+            return self.forget(&attempt, now);
         };
         if app.jobs_paused {
             return self.claimed.push((ticket, attempt));
@@ -246,13 +297,14 @@ impl Sends {
             Err(why) => Some(why.clone()),
         };
         if let Some(trouble) = trouble {
-            let (app, origin) = attempt.destination();
+            let (app, origin) = attempt.destination.clone();
             self.log(app, format!("a request to {origin}: {trouble}"), now);
         }
         let mut response = response.unwrap_or_default();
         if attempt.exchange.then.is_none() {
             response.body.clear();
         }
+        attempt.response = Some((response.body.len(), now));
         attempt.order.task.arguments =
             Exchange { response: Some(response), ..attempt.exchange.clone() }.to_json();
         Some(attempt)

@@ -16,8 +16,7 @@ const APP: &str = "import { mutation } from 'hence';
     export const send = mutation((ctx, { user: count }) => {
         for (let n = 0; n < count; n++) ctx.send({ url: `http://outside/${n}`, headers: { 'Idempotency-Key': `${n}` } }, answered, {});
     });";
-/// It stands for a body of 1 MiB, which would make the test slow.
-const BODY_BYTES: usize = 4096;
+const BODY_BYTES: usize = 1 << 20;
 /// About what a step with such a body takes an executor, if a whole cluster shares two busy cores.
 const STEP_COST: Duration = Duration::from_millis(300);
 
@@ -50,10 +49,8 @@ fn repeats(sends: usize) -> usize {
     received - sends
 }
 
-/// A gateway claims by the count of requests, and so takes more than it can save before their claims run out.
 #[test]
-#[should_panic(expected = "were sent again")]
-fn known_issue_sends_are_repeated_if_many_large_responses_come_at_once() {
+fn no_send_is_repeated_if_many_large_responses_come_at_once() {
     let mut counts = None;
     on_a_large_stack(|| counts = Some([30, 300].map(repeats)));
     let [of_few, of_many] = counts.unwrap();
