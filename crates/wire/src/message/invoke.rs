@@ -233,7 +233,7 @@ pub enum Refusal {
     /// A UUIDv7 key whose time is far ahead of the cluster's.
     KeyFromFuture,
     /// The key's date cannot be judged until the wall clocks have been read again.
-    /// It is to wait at its gateway.
+    /// It is to wait at its gateway. So is a job's step that has been so long on its way that its app may have been paused.
     DateUnchecked,
     /// The request is for a retired mutation, and its key has no outcome.
     NoReceipt,

@@ -7,6 +7,7 @@ use hence_jobs::outgoing::Incoming;
 use hence_simnet::{Fate, GENESIS};
 use hence_wire::map::Role;
 use hence_wire::message::admin::Edit;
+use hence_wire::message::append::Append;
 use hence_wire::message::dispatch::Dispatch;
 use hence_wire::message::invoke::{Bundle, Invoke};
 use hence_wire::{Message, Moment, Peer};
@@ -74,6 +75,42 @@ fn a_request_that_was_claimed_before_a_pause_leaves_only_after_it() {
             rig.offer(&[], 3 * SECOND);
             assert_eq!(requests.try_iter().count(), usize::from(!paused));
         }
+    });
+}
+
+/// To an executor, a gateway that freezes with a step in its buffer is the same as one whose message is held up.
+#[test]
+fn a_step_that_reaches_its_executor_long_after_a_pause_is_not_taken() {
+    on_a_large_stack(|| {
+        let ((mut rig, requests), (note_step, steps)) = (sending(), channel());
+        rig.offer(&[], 3 * SECOND);
+        rig.cluster.world.set_filter(move |it| match it.message {
+            Message::Invoke(Invoke::Request(request)) if request.step.is_some() => {
+                _ = note_step.send(());
+                Fate::Hold
+            }
+            _ => Fate::Deliver,
+        });
+        rig.arrive("send", 0);
+        while steps.try_recv().is_err() {
+            rig.offer(&[], MILLISECOND);
+        }
+        let app = rig.cluster.map().apps.keys().next().unwrap().clone();
+        rig.cluster.edit(Edit::PauseJobs { app: app.clone(), paused: true });
+        rig.offer(&[], 2 * SECOND);
+        assert!(rig.cluster.is_operator_idle());
+        let (note_attempt, attempts) = channel();
+        rig.cluster.world.set_filter(move |it| {
+            if let Message::Append(Append::Submit { .. }) = it.message {
+                _ = note_attempt.send(());
+            }
+            Fate::Deliver
+        });
+        rig.offer(&[], 3 * SECOND);
+        assert_eq!(attempts.try_iter().count(), 0, "the step has been taken");
+        rig.cluster.edit(Edit::PauseJobs { app, paused: false });
+        rig.offer(&[], 10 * SECOND);
+        assert_eq!(requests.try_iter().count(), 1);
     });
 }
 
