@@ -9,7 +9,7 @@ A gateway read `--https-certificate` once, so it served the old certificate past
 | Read the file each second | Chosen. It is a few kilobytes, on a thread of its own |
 
 A chain that is cut between two certificates parses, so a file is taken only once two readings agree. A writer that stalls for
-longer at such a point, with the key first in the file, still gets its short chain served until it finishes.
+longer at such a point, with the key first in the file, [got its short chain served](bugs/short-chain-served.md) until it finished.
 A new connection takes one read lock, and a request takes none.
 
 With a cut file, a wrong key, no file and then a renewal, each with SIGHUP, all 4,182 calls of four clients got 200.

@@ -208,6 +208,13 @@ impl Acceptor {
     }
 }
 
+/// Whether the chain in `new` has fewer certificates than that in `served`, which has yet to expire. Both are PEM.
+pub fn shortens_valid_chain(new: &str, served: &str) -> bool {
+    let chain = |pem: &str| Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
+    let served = chain(served);
+    chain(new).len() < served.len() && check_dates(&served[0]).is_ok()
+}
+
 /// Fails if a certificate has expired or is not valid yet. Whom to trust is for clients to say.
 fn check_dates(certificate: &CertificateDer) -> Result<(), rustls::Error> {
     use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
