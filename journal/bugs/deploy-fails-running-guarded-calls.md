@@ -6,6 +6,9 @@
 
 **The cause.** Rule 671 refuses the old code, and the gateway would not give such calls the new.
 
-**The fix.** Partial. A call is sent again if the new `access` lets its caller in. **Still open:** one whose function has gone, or no longer lets it in, gets 503 and is not applied. Letting the old code commit under a plain guard was rejected: a manifest does not name computed guards, so the new code may respell that very one under another function, and two claims would win.
+**The fix.** A call is sent again if the new `access` lets its caller in. One whose function has gone, or no longer lets it in, counts as having come after the deploy: it gets that call's 404, 401 or 403, and is not applied.
+It is still told to retry if an earlier attempt may have been saved, or if it is for a route, as its path may now lead to another.
 
-**Tests.** `a_call_runs_again_if_the_new_access_lets_its_caller_in`, and `known_issue_a_deploy_fails_a_running_guarded_call…`.
+It cannot be finished. Letting the old code commit under a plain guard was rejected: a manifest does not name computed guards, so the new code may respell that very one under another function, and two claims would win.
+
+**Tests.** `a_call_runs_again_if_the_new_access_lets_its_caller_in`, and `a_call_that_the_new_code_does_not_take…`.

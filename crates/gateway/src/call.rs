@@ -249,7 +249,8 @@ impl Directory {
         if call.key.is_some_and(|key| key.trim_ascii().is_empty()) {
             return Err(Problem::BadRequest("Idempotency-Key is empty: give it a value, or leave it out"));
         }
-        let arguments = check_arguments(call.arguments)?;
+        let arguments =
+            if call.route.is_some() { call.arguments.into() } else { check_arguments(call.arguments)? };
         check_stream(app, call)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
@@ -306,7 +307,8 @@ pub(crate) fn check_arguments(text: &str) -> Result<Json, Problem> {
     }
     serde_json::from_str::<serde::de::IgnoredAny>(text)
         .map_err(|error| Problem::BadJson(format!("the body is not JSON: {error}")))?;
-    if text.len() > 2 * MAX_NESTING && Json::depth(text) > MAX_NESTING {
+    let has_many_brackets = || memchr::memchr2_iter(b'[', b'{', text.as_bytes()).nth(MAX_NESTING).is_some();
+    if text.len() > 2 * MAX_NESTING && has_many_brackets() && Json::depth(text) > MAX_NESTING {
         return Err(Problem::BadJson(format!("the body is nested more than {MAX_NESTING} deep")));
     }
     Ok(text.into())

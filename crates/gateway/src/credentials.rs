@@ -82,6 +82,12 @@ impl Keys {
         Keys { map: Some(map.clone()), apps, verifiers, verdicts, sites: Sites::new(map) }
     }
 
+    /// Those of a cluster whose only key is its app's name.
+    #[cfg(test)]
+    pub fn of_one_app(app: &str) -> Keys {
+        Keys { apps: [(hash(app), (app.into(), false))].into_iter().collect(), ..Keys::default() }
+    }
+
     pub fn map_version(&self) -> u64 {
         self.map.as_ref().map_or(0, |map| map.version)
     }
@@ -166,21 +172,15 @@ pub(crate) fn claimed_scope(bearer: &str, user: Option<&str>) -> Option<String> 
 impl Credential<'_> {
     /// Whether it may call a function with this `access`. `names_user` is whether the call has `Hence-User`.
     pub fn check_access(&self, access: Access, names_user: bool) -> Result<(), Problem> {
-        match (self, access) {
-            (Credential::None, Access::Anyone | Access::Unchecked) if !names_user => Ok(()),
-            (Credential::None, _) => Err(Problem::Unauthorized),
-            (Credential::Key { is_internal: true, .. }, _) => Ok(()),
-            (_, Access::Internal) => Err(Problem::NoSuchFunction),
-            (Credential::Key { .. }, Access::User) if !names_user => Err(Problem::Forbidden(
-                "this function is for users: send a user's JWT, or add `Hence-User: ID`",
-            )),
-            (Credential::Jwt(_), _) if names_user => {
+        match self {
+            Credential::None if names_user => Err(Problem::Unauthorized),
+            Credential::None => check_caller(access, true, false),
+            Credential::Key { is_internal: true, .. } => Ok(()),
+            Credential::Key { .. } => check_caller(access, false, names_user),
+            Credential::Jwt(_) if names_user && access != Access::Internal => {
                 Err(Problem::Forbidden("only the app's key may send Hence-User"))
             }
-            (Credential::Jwt(_), Access::Key) => Err(Problem::Forbidden(
-                "this function needs the app's key: its `access` does not let users call it",
-            )),
-            (Credential::Key { .. } | Credential::Jwt(_), _) => Ok(()),
+            Credential::Jwt(_) => check_caller(access, true, true),
         }
     }
 
@@ -202,14 +202,25 @@ impl Credential<'_> {
     }
 }
 
-/// Whether [`Credential::check_access`] lets in every credential that stands for this caller.
-pub fn is_open_to(access: Access, caller: &Caller) -> bool {
+/// Fails unless a function with this `access` is open to a caller whose key, if it has one, is not [internal](internal_key).
+pub fn check_caller(access: Access, is_end_user: bool, has_user: bool) -> Result<(), Problem> {
     match access {
-        Access::Anyone | Access::Unchecked => true,
-        Access::User => caller.user.is_some(),
-        Access::Key => !caller.is_end_user,
-        Access::Internal => false,
+        Access::Anyone | Access::Unchecked => Ok(()),
+        _ if is_end_user && !has_user => Err(Problem::Unauthorized),
+        Access::Internal => Err(Problem::NoSuchFunction),
+        Access::User if !has_user => {
+            Err(Problem::Forbidden("this function is for users: send a user's JWT, or add `Hence-User: ID`"))
+        }
+        Access::Key if is_end_user => Err(Problem::Forbidden(
+            "this function needs the app's key: its `access` does not let users call it",
+        )),
+        Access::User | Access::Key => Ok(()),
     }
+}
+
+/// Whether a bearer that has passed is an [internal key](internal_key).
+pub fn is_internal(bearer: &str) -> bool {
+    bearer.starts_with("hi_") && !is_jwt(bearer)
 }
 
 #[cfg(test)]

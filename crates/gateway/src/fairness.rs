@@ -73,6 +73,12 @@ impl Flow {
         now >= self.moved.max(waiting.arrived) + STALL
     }
 
+    /// Whether a further call of so many bytes may wait, when all flows have left so many `free`.
+    fn can_hold(&self, source: Source, bytes: usize, free: usize) -> bool {
+        self.bytes_by_source.get(&source).unwrap_or(&0) + bytes <= free / SHARE_OF_FREE
+            && self.waiting_bytes <= free
+    }
+
     fn count_in(&mut self, job: &Job) {
         self.running += 1;
         self.running_bytes += job.bytes();
@@ -118,20 +124,22 @@ impl Fairness {
         is_admitted
     }
 
+    /// Whether a call of so many bytes would have to wait now, and find no room to.
+    pub fn would_refuse(&self, id: FlowId, source: Source, bytes: usize) -> bool {
+        let backlogged = self.flows.get(&id).filter(|flow| flow.waiting_bytes > 0);
+        backlogged.is_some_and(|flow| !flow.can_hold(source, bytes, MAX_WAITING_BYTES - self.waiting_bytes))
+    }
+
     /// Has a call wait that was not admitted, or returns it if there is no room.
     pub fn hold_back(&mut self, id: FlowId, source: Source, ticket: Ticket, job: Box<Job>) -> Option<Turn> {
         let flow = self.flows.entry(id).or_default();
         assert!(flow.running > 0, "a call would wait with none ahead of it");
-        let (own, free) = (
-            flow.bytes_by_source.get(&source).unwrap_or(&0) + job.bytes(),
-            MAX_WAITING_BYTES - self.waiting_bytes,
-        );
-        if own > free / SHARE_OF_FREE || flow.waiting_bytes > free {
+        if !flow.can_hold(source, job.bytes(), MAX_WAITING_BYTES - self.waiting_bytes) {
             return Some(Turn { ticket, job, is_admitted: false });
         }
         flow.waiting_bytes += job.bytes();
         self.waiting_bytes += job.bytes();
-        flow.bytes_by_source.insert(source, own);
+        *flow.bytes_by_source.entry(source).or_default() += job.bytes();
         flow.waiting.push(source, (ticket, job, source));
         None
     }

@@ -8,11 +8,10 @@ use hence_causal::{StartId, Time};
 use hence_lattice::Text;
 use hence_wire::map::Map;
 use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
-use hence_wire::{Address, Io, Moment, Peer};
+use hence_wire::{Address, Io, Moment, Peer, route};
 
-use crate::Ticket;
 use crate::copies::{self, Copies, Fingerprint, Sender};
-use crate::credentials::is_open_to;
+use crate::credentials::check_caller;
 use crate::executors::{Executors, Search};
 use crate::lane::Lane;
 use crate::probes::CheckId;
@@ -21,6 +20,7 @@ use crate::refusals::Seniority;
 use crate::secrets::id_of;
 use crate::steps::Steps;
 use crate::trace::Parent;
+use crate::{Problem, Ticket};
 
 /// An attempt's id is its ticket, then this many bits of its number.
 pub const ATTEMPT_BITS: u32 = 8;
@@ -37,6 +37,8 @@ pub struct Job {
     pub retrier: Option<Sender>,
     /// Whether its client allows it less than the limit on a request.
     pub is_hurried: bool,
+    /// Whether it has come with an internal key, which no `access` shuts out.
+    pub is_internal: bool,
     /// The cluster's latest start when its token was checked.
     pub start: StartId,
     /// What its tokens named. The one that replaces them names no less.
@@ -75,6 +77,7 @@ impl Job {
             sender: None,
             retrier: None,
             is_hurried: false,
+            is_internal: false,
             source: None,
             affinity: None,
             parent: None,
@@ -98,20 +101,28 @@ impl Job {
         }
     }
 
-    /// Gives it the code and secrets that `map` has, and returns whether that is other code. `None` if it would have to be let in again.
-    pub fn take_code_of(&mut self, map: &Map) -> Option<bool> {
-        let Request { app, function, code, secrets, caller, step, .. } = &mut self.request;
-        let (old, new) = (self.map.as_ref()?.apps.get(app)?, map.apps.get(app)?);
-        let (was, is) = (old.manifest.functions.get(function)?, new.manifest.functions.get(function)?);
-        let may_run = match step {
-            Some(_) => was.timer == is.timer,
-            None => was.access == is.access || is_open_to(is.access, caller),
-        };
-        if old.manifest.namespace != new.manifest.namespace || !may_run || was.mutation != is.mutation {
-            return None;
+    /// Gives it the code and secrets that `map` has, and returns whether that is other code. If that code is not for it, it fails
+    /// as a call that came now would. Where that is not known, its client is told to send it again.
+    pub fn take_code_of(&mut self, map: &Map) -> Result<bool, Problem> {
+        let Request { app, function, code, secrets, caller, step, key, .. } = &mut self.request;
+        let old = self.map.as_ref().and_then(|map| map.apps.get(app));
+        let (old, new) = old.zip(map.apps.get(app)).ok_or(Problem::Unavailable)?;
+        let was = old.manifest.functions.get(function).ok_or(Problem::Unavailable)?;
+        if old.manifest.namespace != new.manifest.namespace {
+            return Err(Problem::Unavailable);
+        }
+        // A query's lease may be unconfirmed, and a route's path may now lead to another route.
+        let is_final = key.is_some() && step.is_none() && route::parts(function).is_none();
+        let refusal = |problem| if is_final { problem } else { Problem::Unavailable };
+        let is = new.manifest.functions.get(function).ok_or_else(|| refusal(Problem::NoSuchFunction))?;
+        if was.mutation != is.mutation || step.is_some() && was.timer != is.timer {
+            return Err(Problem::Unavailable);
+        }
+        if step.is_none() && was.access != is.access && !self.is_internal {
+            check_caller(is.access, caller.is_end_user, caller.user.is_some()).map_err(refusal)?;
         }
         *secrets = id_of(map, new);
-        Some(std::mem::replace(code, new.code) != new.code)
+        Ok(std::mem::replace(code, new.code) != new.code)
     }
 
     /// Whether it takes a step that no executor may be given, by the gateway's newest map.

@@ -36,11 +36,31 @@ fn receive(socket: &Socket, buffer: &mut [u8]) -> io::Result<usize> {
 pub struct Scratch {
     raw: Box<[u8]>,
     decrypted: Vec<u8>,
+    /// The most that a read may take from its socket, and what the last one took.
+    limit: usize,
+    taken: usize,
+}
+
+impl Scratch {
+    /// Has reads take at most so many bytes from now on.
+    pub fn limit_reads(&mut self, bytes: usize) {
+        (self.limit, self.taken) = (bytes.min(READ_BYTES), 0);
+    }
+
+    /// How many bytes the last read since then has taken.
+    pub fn taken(&self) -> usize {
+        self.taken
+    }
+
+    /// Whether that was all that it might, so that its socket may hold more.
+    pub fn is_full(&self) -> bool {
+        self.taken == self.limit
+    }
 }
 
 impl Default for Scratch {
     fn default() -> Scratch {
-        Scratch { raw: vec![0; READ_BYTES].into(), decrypted: Vec::new() }
+        Scratch { raw: vec![0; READ_BYTES].into(), decrypted: Vec::new(), limit: READ_BYTES, taken: 0 }
     }
 }
 
@@ -50,6 +70,9 @@ pub struct Stream {
     poller: Poller,
     token: u64,
     interest: u32,
+    /// It is reported as readable only if it wants to read, and has not been paused.
+    wants_to_read: bool,
+    is_paused: bool,
     outgoing: Vec<u8>,
     /// How much of `outgoing` has left.
     sent: usize,
@@ -73,6 +96,8 @@ impl Stream {
             poller,
             token,
             interest: READ,
+            wants_to_read: true,
+            is_paused: false,
             outgoing: Vec::new(),
             sent: 0,
             received: 0,
@@ -117,14 +142,15 @@ impl Stream {
 
     /// Reads once. The result may be empty; the end of the stream is `UnexpectedEof`.
     pub fn read<'a>(&mut self, scratch: &'a mut Scratch) -> io::Result<&'a [u8]> {
-        let mut raw = match receive(&self.socket, &mut scratch.raw) {
+        let mut raw = match receive(&self.socket, &mut scratch.raw[..scratch.limit]) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Ok(length) => &scratch.raw[..length],
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => &[],
             Err(error) => return Err(error),
         };
         self.received = self.received.saturating_add(raw.len());
-        if raw.len() == READ_BYTES {
+        scratch.taken = raw.len();
+        if scratch.is_full() {
             self.report_always()?;
         }
         let Some(tls) = &mut self.tls else { return Ok(raw) };
@@ -230,7 +256,19 @@ impl Stream {
 
     /// Turns `readable` events off, so that the other end is slowed down, or on again.
     pub fn set_reading(&mut self, reading: bool) -> io::Result<()> {
-        self.set_interest(READ, reading)
+        self.wants_to_read = reading;
+        self.set_interest(READ, reading && !self.is_paused)
+    }
+
+    /// What it was last [told](Stream::set_reading).
+    pub fn wants_to_read(&self) -> bool {
+        self.wants_to_read
+    }
+
+    /// Has it give no `readable` events whatever it wants, or give them again. It can be read meanwhile.
+    pub fn pause_reading(&mut self, is_paused: bool) -> io::Result<()> {
+        self.is_paused = is_paused;
+        self.set_reading(self.wants_to_read)
     }
 
     fn set_interest(&mut self, what: u32, wanted: bool) -> io::Result<()> {

@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use hence_wire::Moment;
 use hence_wire::salt::is_random;
 
+use super::intake::Purpose;
 use super::places::WaitingPlaces;
 use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
@@ -22,6 +23,9 @@ const WORKER_BITS: u32 = 5;
 const SERIAL_BITS: u32 = 56 - WORKER_BITS - SLOT_BITS;
 /// The last number is kept for requests that do not come by HTTP.
 pub const MAX_WORKERS: usize = (1 << WORKER_BITS) - 1;
+
+/// A smaller request costs about as little to take and refuse as to announce.
+const MIN_ANNOUNCED_BYTES: usize = 32 << 10;
 
 pub fn new_ticket(serial: u64, worker: usize, slot: usize) -> Ticket {
     ((serial % (1 << SERIAL_BITS)) << WORKER_BITS | worker as u64) << SLOT_BITS | slot as u64
@@ -83,6 +87,8 @@ pub struct Calls<'a> {
     pub local: Option<IpAddr>,
     /// Whether the connection [is proven](super::connection::Connection::is_proven).
     pub has_key: bool,
+    /// That of its latest large request.
+    pub purpose: Purpose,
     /// Present if the connection speaks HTTP/2.
     pub meter: Option<super::heap::Meter>,
     pub now: Moment,
@@ -146,8 +152,8 @@ impl Calls<'_> {
     }
 
     fn start_route(&mut self, keys: &Keys, found: Found, request: &Request, waiting_since: Moment) -> Ticket {
-        let is_checked = !keys.is_unchecked(found.app, found.function);
-        let (bearer, user) = if is_checked { (request.bearer, request.user.as_deref()) } else { ("", None) };
+        let (call, route) = self.call_of_route(keys, &found, request, waiting_since);
+        let (is_checked, bearer) = (!route.is_unchecked, call.bearer);
         let arguments = &*found.arguments(request, is_checked);
         let may_write = !matches!(request.method, "GET" | "HEAD");
         // Only a write is refused for an empty key.
@@ -172,24 +178,50 @@ impl Calls<'_> {
         });
         let tokens = [request.session.as_deref().map(Cow::from), keys.sites.session_in(request.query)];
         let session = tokens.into_iter().flatten().reduce(|first, second| first + "," + second);
-        let call = Call {
-            app: found.app.as_str(),
-            function: found.function,
-            route: Some(Routed {
-                host: request.host,
-                method: request.method,
-                path: request.path,
-                map_version: keys.map_version(),
-                is_unchecked: !is_checked,
-                sent,
-            }),
-            user,
-            arguments,
-            session: session.as_deref(),
-            key,
-            ..self.call_from(request, bearer, waiting_since)
-        };
-        self.outbox.call(self.slot, call)
+        let route = Some(Routed { sent, ..route });
+        self.outbox.call(self.slot, Call { route, arguments, session: session.as_deref(), key, ..call })
+    }
+
+    /// What the head of a request for a route says of its call.
+    fn call_of_route<'a>(
+        &self,
+        keys: &Keys,
+        found: &Found<'a>,
+        head: &'a Request,
+        waiting_since: Moment,
+    ) -> (Call<&'a str>, Routed<&'a str>) {
+        let is_unchecked = keys.is_unchecked(found.app, found.function);
+        let (bearer, user) = if is_unchecked { ("", None) } else { (head.bearer, head.user.as_deref()) };
+        let &Request { host, method, path, .. } = head;
+        let route = Routed { host, method, path, map_version: keys.map_version(), is_unchecked, sent: None };
+        let (app, function) = (found.app.as_str(), found.function.as_str());
+        (Call { app, function, user, ..self.call_from(head, bearer, waiting_since) }, route)
+    }
+
+    /// Takes the head of a request whose body is still to come, and has `length`. If that is large, the gateway is asked whether it
+    /// has room, and a refusal would come with the ticket that this returns.
+    pub fn announce(&mut self, head: &Request, length: usize) -> Option<Ticket> {
+        if length < MIN_ANNOUNCED_BYTES {
+            return None;
+        }
+        let for_route = self.with_route(head, |calls, keys, found| {
+            let (call, route) = calls.call_of_route(keys, &found, head, calls.now);
+            // A route gets its body in Base64.
+            calls.announce_call(Call { route: Some(route), ..call }, length / 3 * 4)
+        });
+        if let Some(ticket) = for_route {
+            return ticket.ok();
+        }
+        let (app, function) = app_and_function(head.path)?;
+        let (app, function) = (&*unescape(app), &*unescape(function.unwrap_or("")));
+        let call =
+            Call { app, function, user: head.user.as_deref(), ..self.call_from(head, head.bearer, self.now) };
+        Some(self.announce_call(call, length))
+    }
+
+    fn announce_call(&mut self, call: Call<&str>, bytes: usize) -> Ticket {
+        self.purpose = Purpose::of(call.app, call.function);
+        self.outbox.announce(self.slot, call, bytes)
     }
 
     /// What is alike in all the calls that requests stand for.

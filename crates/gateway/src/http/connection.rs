@@ -10,7 +10,9 @@ use hence_wire::Moment;
 use super::calls::Calls;
 use super::http1::Http1;
 use super::http2::Http2;
+use super::intake::Purpose;
 use super::response::Reply;
+use super::waits::Pauses;
 use crate::Ticket;
 
 /// Longer than clients and load balancers commonly keep a connection, so that it is they who close it.
@@ -23,6 +25,22 @@ const ONE_PACKET: usize = 1500;
 pub trait Protocol: Send {
     /// Reads once, and deals with what has come.
     fn read(&mut self, scratch: &mut Scratch, calls: &mut Calls) -> io::Result<()>;
+
+    /// See [`Stream::wants_to_read`].
+    fn wants_to_read(&self) -> bool;
+
+    /// See [`Stream::pause_reading`].
+    fn pause_reading(&mut self, is_paused: bool) -> io::Result<()>;
+
+    /// Whether all that it reads is dropped.
+    fn is_discarding(&self) -> bool {
+        false
+    }
+
+    /// Refuses the large request that it is receiving, if that is all that it carries.
+    fn refuse_upload(&mut self, _reply: &Reply, _now: Moment) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Notes that the client has closed its end, though there may be more to read first.
     fn expect_end(&mut self) -> io::Result<()> {
@@ -79,6 +97,13 @@ pub struct Connection {
     pub is_proven: bool,
     /// It is in its worker's queue of strangers.
     pub awaits_turn: bool,
+    pub purpose: Purpose,
+    /// Its last read took all that it might.
+    pub has_more: bool,
+    /// Since when it has waited for its worker's [intake](super::intake), if it does.
+    pub queued: Option<Moment>,
+    /// Its long waits there.
+    pub pauses: Pauses,
 }
 
 impl Connection {
@@ -96,7 +121,18 @@ impl Connection {
     fn new(stream: Stream, version: impl FnOnce(Stream) -> Version) -> Connection {
         let peer = stream.peer_ip();
         let local = peer.filter(IpAddr::is_loopback).and_then(|_| stream.local_ip());
-        Connection { peer, local, heap: 0, version: version(stream), is_proven: false, awaits_turn: false }
+        Connection {
+            peer,
+            local,
+            heap: 0,
+            version: version(stream),
+            is_proven: false,
+            awaits_turn: false,
+            purpose: Purpose::default(),
+            has_more: false,
+            queued: None,
+            pauses: Pauses::default(),
+        }
     }
 
     /// What counts against the limit on memory. A user's overhead does not, as the limit on connections bounds that.

@@ -11,6 +11,7 @@ mod handshakes;
 mod heap;
 mod http1;
 mod http2;
+mod intake;
 mod listeners;
 mod pipe;
 mod places;
@@ -132,6 +133,7 @@ impl Server {
             for (ticket, request) in batch.requests() {
                 match request {
                     Request::Call(call) => self.gateway.call(ticket, call, io),
+                    Request::Announce(call, bytes) => self.gateway.announce(ticket, call, bytes, io),
                     Request::JoinTokens(call) => self.gateway.join_tokens(ticket, call, io.now()),
                     Request::Stranger(Stranger { map_version, problem }) => {
                         self.gateway.refuse_stranger(ticket, map_version, problem, io.now())

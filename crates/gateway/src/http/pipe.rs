@@ -73,6 +73,14 @@ impl Pipe {
         Ok(())
     }
 
+    pub fn wants_to_read(&self) -> bool {
+        self.lock().stream.wants_to_read()
+    }
+
+    pub fn pause_reading(&self, is_paused: bool) -> io::Result<()> {
+        self.lock().stream.pause_reading(is_paused)
+    }
+
     /// Writes the socket once. Returns whether the crate, having been blocked or preempted, may now go on.
     pub fn flush(&self) -> io::Result<bool> {
         let shared = &mut *self.lock();

@@ -30,10 +30,20 @@ pub struct Batch {
     requests: Vec<(Ticket, Request<Range<usize>>)>,
     /// All their text, which the ranges are in.
     text: String,
+    /// Once it has been sent, its text counts in this until it is dropped.
+    outstanding: Option<Arc<AtomicUsize>>,
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.outstanding.iter().for_each(|bytes| _ = bytes.fetch_sub(self.text.len(), Relaxed));
+    }
 }
 
 pub enum Request<Text> {
     Call(Call<Text>),
+    /// A call whose arguments are on their way, and will have about so many bytes.
+    Announce(Call<Text>, usize),
     JoinTokens(Call<Text>),
     Stranger(Stranger),
     Health,
@@ -60,6 +70,7 @@ impl Batch {
         let read = |call: &Call<Range<usize>>| call.map(|range| &self.text[range.clone()]);
         self.requests.iter().map(move |(ticket, request)| match request {
             Request::Call(call) => (*ticket, Request::Call(read(call))),
+            Request::Announce(call, bytes) => (*ticket, Request::Announce(read(call), *bytes)),
             Request::JoinTokens(call) => (*ticket, Request::JoinTokens(read(call))),
             Request::Stranger(stranger) => (*ticket, Request::Stranger(stranger.clone())),
             Request::Health => (*ticket, Request::Health),
@@ -75,6 +86,8 @@ pub struct Outbox {
     hasher: Hasher,
     batch: Batch,
     batches: SyncSender<Batch>,
+    /// The text of the batches that the gateway has yet to deal with.
+    outstanding: Arc<AtomicUsize>,
     /// `None` if the worker runs within the gateway's turns.
     gateway: Option<Waker>,
 }
@@ -84,10 +97,8 @@ impl Outbox {
         let (batches, receiver) = mpsc::sync_channel(MAX_BATCHES);
         // A ticket is also its request's id in the logs, so each process begins elsewhere.
         let serial = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ()) >> 31;
-        (
-            Outbox { worker, serial, hasher: Hasher::default(), batch: Batch::default(), batches, gateway },
-            receiver,
-        )
+        let (hasher, batch, outstanding) = Default::default();
+        (Outbox { worker, serial, hasher, batch, batches, outstanding, gateway }, receiver)
     }
 
     pub fn worker(&self) -> usize {
@@ -99,11 +110,27 @@ impl Outbox {
         self.batch.requests.len()
     }
 
+    /// Returns the size of their text.
+    pub fn bytes(&self) -> usize {
+        self.batch.text.len()
+    }
+
+    /// The same of those that have been flushed, and that the gateway has yet to deal with.
+    pub fn outstanding_bytes(&self) -> usize {
+        self.outstanding.load(Relaxed)
+    }
+
     /// Adds a call from the connection in `slot`, and returns the ticket that its answer will have.
     pub fn call(&mut self, slot: usize, mut call: Call<&str>) -> Ticket {
         call.bearer_hash = Some(self.hasher.hash(call.bearer));
         let call = self.batch.write(call);
         self.ask(slot, Request::Call(call))
+    }
+
+    /// Does the same for [word of a large call](crate::Gateway::announce), which is answered only if it is refused.
+    pub fn announce(&mut self, slot: usize, call: Call<&str>, bytes: usize) -> Ticket {
+        let call = self.batch.write(call);
+        self.ask(slot, Request::Announce(call, bytes))
     }
 
     /// Does the same for a request to join tokens.
@@ -152,7 +179,10 @@ impl Outbox {
             let next = Batch {
                 requests: Vec::with_capacity(room_after(self.len(), 64)),
                 text: String::with_capacity(room_after(self.batch.text.len(), 16 << 10)),
+                outstanding: None,
             };
+            self.outstanding.fetch_add(self.bytes(), Relaxed);
+            self.batch.outstanding = Some(self.outstanding.clone());
             // If the gateway has stopped, the process is about to end.
             let _ = self.batches.send(std::mem::replace(&mut self.batch, next));
             self.gateway.iter().for_each(Waker::wake);

@@ -198,6 +198,11 @@ impl Parser {
         self.needs > 0 || self.searched > 0
     }
 
+    /// The least length that the request can have, by what has come of it.
+    pub fn least_length(&self) -> usize {
+        self.needs
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.dechunked.capacity()
     }

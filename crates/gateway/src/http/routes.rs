@@ -133,17 +133,14 @@ fn normalize(path: &str) -> Option<Cow<'_, str>> {
     Some(segments.collect::<Option<Vec<_>>>()?.join("/").into())
 }
 
+/// A route's arguments begin with these.
 #[derive(Serialize)]
-struct Arguments<'a> {
+struct Target<'a> {
     method: &'a str,
     path: &'a str,
     search: &'a str,
     params: &'a BTreeMap<&'a str, Text>,
     query: BTreeMap<Cow<'a, str>, Cow<'a, str>>,
-    /// In Base64.
-    body: String,
-    /// They come last, where [`hence_wire::route::without_headers`] looks for them.
-    headers: BTreeMap<Text, Cow<'a, str>>,
 }
 
 impl Found<'_> {
@@ -153,16 +150,22 @@ impl Found<'_> {
         if has_checked_credential {
             headers.remove("authorization");
         }
-        let arguments = Arguments {
+        let target = Target {
             method: request.method,
             path: request.path,
             search: request.query,
             params: &self.params,
             query: form_urlencoded::parse(request.query.as_bytes()).collect(),
-            body: BASE64_STANDARD.encode(&request.body),
-            headers,
         };
-        serde_json::to_string(&arguments).expect("they are all text")
+        let mut arguments = serde_json::to_string(&target).expect("it is all text");
+        let headers = serde_json::to_string(&headers).expect("they are all text");
+        arguments.reserve(request.body.len() / 3 * 4 + headers.len() + 32);
+        arguments.pop();
+        // Base64 needs no escapes, and to look for any would take longer than to write it.
+        arguments.push_str(r#","body":""#);
+        BASE64_STANDARD.encode_string(&request.body, &mut arguments);
+        // The headers come last, where `hence_wire::route::without_headers` looks for them.
+        arguments + r#"","headers":"# + &headers + "}"
     }
 
     /// See [`RouteKey::request`](hence_wire::route_key::RouteKey::request). This is part of the disk format.

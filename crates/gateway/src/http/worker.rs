@@ -1,7 +1,7 @@
 //! Some of a gateway's connections, and all the work that is done on their sockets.
 //!
-//! No client can take the service from the rest. Each gets one read and a bounded time in a turn, and
-//! when connections or memory run short, those that have shown no key go first.
+//! No client can take the service from the rest. Each gets a bounded time in a turn, and large requests [wait for theirs](super::intake).
+//! When connections or memory run short, those that have shown no key go first.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -21,11 +21,13 @@ use super::calls::{Calls, SLOT_BITS, slot_of};
 use super::connection::{Connection, Protocol};
 use super::handshakes::HandshakeQueue;
 use super::heap::{HeapInUse, Meter};
+use super::intake::{self, Intake, Purpose};
 use super::listeners::{self, Listeners};
 use super::places::WaitingPlaces;
 use super::queues::{Answer, Answers, Delivery, Inbox, Outbox};
 use super::response::Reply;
 use super::waits::Pauses;
+use crate::Problem;
 
 /// For requests that are partly received and responses that are partly sent, all of the gateway's together.
 const MAX_HELD_BYTES: usize = 256 << 20;
@@ -39,6 +41,8 @@ const STRANGERS_TIME: Duration = Duration::from_millis(1);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How often it says whether it is still sending, once its gateway is leaving.
 const REPORT_SENDING_EVERY: Duration = Duration::from_millis(50);
+/// How soon it looks again whether a gateway that was behind can take more large requests.
+const RECHECK_GATEWAY: Duration = Duration::from_micros(500);
 
 pub struct Worker {
     /// Its place among `inboxes`.
@@ -53,6 +57,7 @@ pub struct Worker {
     handshakes: HandshakeQueue,
     poller: Poller,
     scratch: Scratch,
+    intake: Intake,
     connections: Slab<Connection>,
     max_connections: usize,
     places: WaitingPlaces,
@@ -93,6 +98,7 @@ impl Worker {
             handshakes: HandshakeQueue::new(files / 8),
             poller: poller.clone(),
             scratch: Scratch::default(),
+            intake: Intake::default(),
             connections: Slab::new(),
             max_connections,
             places: WaitingPlaces::among(max_connections),
@@ -166,7 +172,7 @@ impl Worker {
     /// balancer opens only a few, so dealing them in turn among all other connections would leave it to chance.
     fn switch_to_http2(&mut self, slot: usize, waiting_since: Moment) {
         let (mut stream, unread) = self.connections.remove(slot).into_parts();
-        if stream.report_always().and_then(|()| stream.unwatch()).is_ok() {
+        if stream.pause_reading(false).and(stream.report_always()).and_then(|()| stream.unwatch()).is_ok() {
             let inbox = self.inboxes.iter().min_by_key(|inbox| inbox.http2_connections.load(Relaxed));
             let inbox = inbox.expect("its own is among them");
             inbox.http2_connections.fetch_add(1, Relaxed);
@@ -206,7 +212,8 @@ impl Worker {
         step: impl FnOnce(&mut dyn Protocol, &mut Calls, &mut Scratch) -> io::Result<()>,
     ) {
         let Some(connection) = self.connections.get_mut(slot) else { return };
-        let waiting_since = self.pauses.run(now);
+        let waiting_since = self.pauses.run(now).min(connection.pauses.waiting_since(now));
+        let handled = self.outbox.bytes();
         let (inbox, has_key) = (&self.inboxes[self.number], connection.is_proven);
         let calls = &mut Calls {
             outbox: &mut self.outbox,
@@ -217,6 +224,7 @@ impl Worker {
             peer: connection.peer,
             local: connection.local,
             has_key,
+            purpose: connection.purpose,
             meter: self.heap_in_use.filter(|_| connection.is_http2()).map(Meter::start),
             now,
             waiting_since,
@@ -229,15 +237,74 @@ impl Worker {
         if connection.wants_http2() {
             return self.switch_to_http2(slot, waiting_since);
         }
-        connection.is_proven = calls.has_key;
+        (connection.is_proven, connection.purpose) = (calls.has_key, calls.purpose);
         connection.heap += calls.meter.map_or(0, Meter::growth);
         self.held_bytes += connection.held_bytes();
+        self.intake.count(self.outbox.bytes() - handled);
         if connection.protocol().can_resume() {
             if connection.is_proven {
                 self.resumable.push(slot);
             } else if !std::mem::replace(&mut connection.awaits_turn, true) {
                 self.resumable_strangers.push_back(slot);
             }
+        }
+    }
+
+    /// Reads a connection once, and at most `limit` bytes. Returns whether it may have more.
+    fn read(&mut self, slot: usize, limit: usize, now: Moment) -> bool {
+        self.scratch.limit_reads(limit);
+        self.step(slot, now, |connection, calls, scratch| connection.read(scratch, calls));
+        self.intake.count(self.scratch.taken());
+        let has_more = self.scratch.is_full();
+        self.connections.get_mut(slot).into_iter().for_each(|connection| connection.has_more = has_more);
+        has_more
+    }
+
+    /// Whether the gateway has yet to deal with as much as a turn or two may give it.
+    fn is_gateway_behind(&self) -> bool {
+        self.outbox.outstanding_bytes() > 2 * intake::BYTES_A_TURN
+    }
+
+    /// Reads a connection that has become readable, or has it wait for its turn. One that has ended cannot be kept waiting.
+    fn take_in(&mut self, slot: usize, has_ended: bool, now: Moment) {
+        let Some(has_more) = self.connections.get(slot).map(|it| it.has_more) else { return };
+        if self.intake.has_room() && !self.is_gateway_behind() {
+            self.read(slot, usize::MAX, now);
+        } else if has_more && !has_ended || self.read(slot, intake::SMALL_READ, now) {
+            self.queue_for_intake(slot, now);
+        }
+    }
+
+    fn queue_for_intake(&mut self, slot: usize, now: Moment) {
+        let Some(connection) = self.connections.get_mut(slot).filter(|it| it.queued.is_none()) else {
+            return;
+        };
+        connection.queued = Some(now);
+        let purpose =
+            if connection.protocol().is_discarding() { Purpose::DISCARDING } else { connection.purpose };
+        self.intake.push(purpose, connection.protocol().since(), slot);
+        self.step(slot, now, |connection, _, _| connection.pause_reading(true));
+    }
+
+    /// Reads from the connections that wait for that, as much as the turn allows.
+    fn take_in_those_queued(&mut self, io: &dyn Io) {
+        while !self.is_gateway_behind()
+            && let Some(slot) = self.intake.pop()
+        {
+            // The slot may have changed hands.
+            let Some(connection) = self.connections.get_mut(slot) else { continue };
+            let (now, Some(queued)) = (io.now(), connection.queued.take()) else { continue };
+            connection.pauses.note_wait(queued, now);
+            let wants_to_read = connection.protocol().wants_to_read();
+            if now.since(queued) > intake::MAX_WAIT {
+                self.step(slot, now, |it, _, _| it.refuse_upload(&Reply::problem(&Problem::Busy), now));
+            }
+            if wants_to_read && self.read(slot, usize::MAX, now) {
+                self.queue_for_intake(slot, now);
+            } else {
+                self.step(slot, now, |connection, _, _| connection.pause_reading(false));
+            }
+            self.limit_memory(now);
         }
     }
 
@@ -346,16 +413,17 @@ impl Host for Worker {
             self.accept(now);
             return 0;
         }
-        self.step((event.token - FIRST_HOST_TOKEN) as usize, now, |connection, calls, scratch| {
-            if event.is_last {
-                connection.expect_end()?;
-            }
-            if event.writable {
-                connection.write(now)?;
-            }
-            // If the slot has changed hands in this turn, this read merely finds nothing.
-            if event.readable { connection.read(scratch, calls) } else { Ok(()) }
-        });
+        let slot = (event.token - FIRST_HOST_TOKEN) as usize;
+        if event.is_last {
+            self.step(slot, now, |connection, _, _| connection.expect_end());
+        }
+        if event.writable {
+            self.step(slot, now, |connection, _, _| connection.write(now));
+        }
+        // If the slot has changed hands in this turn, this read merely finds nothing.
+        if event.readable {
+            self.take_in(slot, event.is_last, now);
+        }
         self.limit_memory(now);
         self.outbox.len() - before
     }
@@ -405,6 +473,8 @@ impl Machine for Worker {
             self.step(slot, now, |connection, calls, _| connection.resume(calls));
         }
         self.resume_strangers(io);
+        self.intake.end_turn();
+        self.take_in_those_queued(io);
         self.limit_memory(now);
         self.inboxes[self.number].held_bytes.store(self.held_bytes, Relaxed);
         let next_check = self.next_check.min(self.report_sending(now));
@@ -414,6 +484,9 @@ impl Machine for Worker {
             || !self.handshakes.is_empty()
         {
             return now;
+        }
+        if !self.intake.is_empty() {
+            return if self.is_gateway_behind() { now + RECHECK_GATEWAY } else { now };
         }
         next_check.min(self.listeners.as_mut().map_or(Moment::NEVER, |listeners| listeners.poll(now)))
     }
@@ -426,6 +499,7 @@ mod tests {
     use std::io::Write;
     use std::os::unix::net::UnixStream;
 
+    use super::super::queues::{Batch, Request};
     use super::*;
 
     /// A clock that moves on by a millisecond each time that it is read.
@@ -451,21 +525,58 @@ mod tests {
         fn halt(&mut self, _: String) {}
     }
 
+    /// A worker, and what it gives the gateway.
+    fn new_worker() -> (Worker, Receiver<Batch>) {
+        let driver = hence_net::Driver::new(None, None).unwrap();
+        let ((inbox, deliveries), (outbox, batches)) = (Inbox::new(driver.waker()), Outbox::new(0, None));
+        (Worker::new([inbox].into(), deliveries, outbox, None, None, driver.poller()).unwrap(), batches)
+    }
+
     /// A worker with so many new HTTP/2 connections, and their clients' ends.
     fn with_connections(count: usize) -> (Worker, Vec<UnixStream>) {
-        let driver = hence_net::Driver::new(None, None).unwrap();
-        let ((inbox, deliveries), (outbox, _batches)) = (Inbox::new(driver.waker()), Outbox::new(0, None));
-        let mut worker =
-            Worker::new([inbox].into(), deliveries, outbox, None, None, driver.poller()).unwrap();
+        let (mut worker, _) = new_worker();
         let connect = |_| {
             let (ours, theirs) = UnixStream::pair().unwrap();
-            let mut stream = Stream::new(ours.into(), None, driver.poller(), 0).unwrap();
+            let mut stream = Stream::new(ours.into(), None, &worker.poller, 0).unwrap();
             stream.unwatch().unwrap();
             worker.open_http2(stream, Vec::new(), Moment(0));
             theirs
         };
         let clients = Vec::from_iter((0..count).map(connect));
         (worker, clients)
+    }
+
+    #[test]
+    fn a_turn_takes_in_few_uploads_and_those_of_one_function_wait_behind_each_other() {
+        let ((mut worker, batches), io) = (new_worker(), &mut Slow::default());
+        worker.inboxes[0].set_keys(crate::credentials::Keys::of_one_app("app").into());
+        let mut upload = |function: &str| {
+            let (ours, mut theirs) = UnixStream::pair().unwrap();
+            ours.set_nonblocking(true).unwrap();
+            let head = format!(
+                "POST /v1/apps/app/call/{function} HTTP/1.1\r\nAuthorization: Bearer app\r\nContent-Length: 100000\r\n\r\n"
+            );
+            theirs.write_all((head + &" ".repeat(100_000)).as_bytes()).unwrap();
+            worker.open(ours.into(), Moment(0));
+            theirs
+        };
+        let clients = Vec::from_iter((0..200).map(|at| upload(if at < 199 { "flood" } else { "other" })));
+        for slot in 0..clients.len() {
+            let token = FIRST_HOST_TOKEN + slot as u64;
+            worker.ready(Event { token, readable: true, writable: false, is_last: false }, io);
+        }
+        let mut turns = Vec::new();
+        while worker.outbox.len() > 0 || !worker.intake.is_empty() {
+            worker.poll(io);
+            let Ok(batch) = batches.try_recv() else { continue };
+            turns.push(Vec::from_iter(batch.requests().filter_map(|(_, request)| match request {
+                Request::Call(call) => Some(call.function.to_owned()),
+                _ => None,
+            })));
+        }
+        assert_eq!(turns.concat().len(), 200);
+        assert!(turns.iter().all(|calls| calls.len() <= 11), "{turns:?}");
+        assert!(turns[..2].concat().contains(&"other".into()), "{turns:?}");
     }
 
     #[test]

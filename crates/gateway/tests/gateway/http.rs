@@ -169,6 +169,34 @@ fn the_limit_on_buffers_is_for_all_threads_together() {
     assert!(sockets.iter().filter(is_held).count() > 256 / 3 / 2);
 }
 
+/// Its executor answers none of these calls, so they come to fill their user's room.
+#[test]
+fn an_upload_for_which_there_is_no_room_is_refused_before_its_body_has_come() {
+    let upload_of = |user| {
+        post("app/call/stall", &format!("Hence-User: {user}\r\n"), &format!("1{}", " ".repeat(4_000_000)))
+    };
+    let (upload, mut whole, mut begun) = (upload_of("ada"), Vec::new(), Vec::new());
+    let has_answer = |client: &mut Client| {
+        let socket = client.0.get_ref();
+        socket.set_nonblocking(true).unwrap();
+        let has_answer = socket.peek(&mut [0]).is_ok();
+        socket.set_nonblocking(false).unwrap();
+        has_answer
+    };
+    let mut refused = loop {
+        assert!(whole.len() < 50, "no head has been refused");
+        whole.push_mut(client()).send(&upload);
+        begun.push_mut(client()).send(&upload[..1000]);
+        assert_eq!(client().ask(post("app/call/echo", "", "")).status, 200);
+        if let Some(client) = begun.extract_if(.., has_answer).next() {
+            break client;
+        }
+    };
+    refused.send(&upload[1000..2000]);
+    assert_eq!(refused.answer().problem()["code"], "too_many_calls");
+    assert_eq!(client().ask(upload_of("bob").replace("/stall", "/echo")).status, 200);
+}
+
 #[test]
 fn answers_are_as_the_contract_says() {
     let mut client = client();

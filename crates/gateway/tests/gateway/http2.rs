@@ -99,6 +99,25 @@ fn json_of_length(length: usize) -> String {
     format!("\"{}\"", "x".repeat(length - 2))
 }
 
+/// Its executor answers none of these calls, so they come to fill their user's room.
+#[tokio::test]
+async fn an_upload_for_which_there_is_no_room_is_refused_before_its_body_has_come() {
+    let (mut client, body) = (Client::to(*GATEWAY).await, Bytes::from(json_of_length(4_000_000)));
+    let (headers, mut streams) = ([("hence-user", "ada"), ("content-length", "4000000")], Vec::new());
+    let refusal = loop {
+        assert!(streams.len() < 50, "no head has been refused");
+        let (_, sink) = streams.push_mut(client.open("POST", &path("stall"), &headers).await);
+        sink.send_data(body.clone(), true).unwrap();
+        assert_eq!(client.echo(&json_of_length(4_000_000)).await.status, 200);
+        let (response, _sink) = client.open("POST", &path("stall"), &headers).await;
+        if let Ok(answer) = tokio::time::timeout(Duration::from_millis(200), answer(response)).await {
+            break answer.unwrap();
+        }
+    };
+    assert!(refusal.body.contains("too_many_calls"), "{}", refusal.body);
+    assert_eq!(client.echo("1").await.status, 200);
+}
+
 #[tokio::test]
 async fn answers_are_those_of_http_1() {
     let mut client = Client::to(*GATEWAY).await;

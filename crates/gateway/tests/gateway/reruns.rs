@@ -23,8 +23,8 @@ fn function(app: &mut App) -> &mut Function {
     app.manifest.functions.get_mut("key").unwrap()
 }
 
-/// The second attempt at what `start` begins, if there is one after this deploy.
-fn rerun(start: impl Fn(&mut Rig), deploy: impl Fn(&mut App)) -> Option<Request> {
+/// Has what `start` begins turned away for this deploy.
+fn overtake(start: impl Fn(&mut Rig), deploy: impl Fn(&mut App)) -> Rig {
     let mut rig = Rig::new(1, MILLISECOND);
     let from = rig.executors[0];
     rig.world.drive(from, |executor: &mut Executor, _| executor.delay = 60_000 * MILLISECOND);
@@ -37,7 +37,12 @@ fn rerun(start: impl Fn(&mut Rig), deploy: impl Fn(&mut App)) -> Option<Request>
         Invoke::Reply { id: rig.seen(0)[0].id, reply: Err(Refusal::OtherCode), load: Default::default() };
     rig.world.drive(rig.gateway, |it: &mut Gateway, io| it.receive(Peer::At(from), reply.into(), io));
     rig.run(500);
-    rig.seen(0).get(1).cloned().inspect(|again| assert_eq!(again.code, CodeId(2)))
+    rig
+}
+
+/// Its second attempt, if there is one.
+fn rerun(start: impl Fn(&mut Rig), deploy: impl Fn(&mut App)) -> Option<Request> {
+    overtake(start, deploy).seen(0).get(1).cloned().inspect(|again| assert_eq!(again.code, CodeId(2)))
 }
 
 fn a_call(rig: &mut Rig) {
@@ -79,11 +84,17 @@ fn a_call_runs_again_if_the_new_access_lets_its_caller_in() {
 }
 
 #[test]
-#[should_panic(expected = "the call has failed")]
-fn known_issue_a_deploy_fails_a_running_guarded_call_whose_function_it_renames() {
-    let again = rerun(a_call, |app| {
+fn a_call_that_the_new_code_does_not_take_is_answered_as_a_later_one_is() {
+    let rename = |app: &mut App| {
         let function = app.manifest.functions.remove("key").unwrap();
         app.manifest.functions.insert("renamed".into(), function);
-    });
-    assert!(again.is_some(), "the call has failed");
+    };
+    let for_users = |app: &mut App| function(app).access = Access::User;
+    let internal = |app: &mut App| function(app).access = Access::Internal;
+    for (deploy, status) in [(rename as fn(&mut App), 404), (for_users, 403), (internal, 404)] {
+        let mut rig = overtake(a_call, deploy);
+        a_call(&mut rig);
+        rig.run(500);
+        assert_eq!([rig.calls[0].status, rig.calls[1].status], [Some(status); 2]);
+    }
 }

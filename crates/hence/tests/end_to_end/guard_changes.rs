@@ -32,7 +32,10 @@ fn a_call_is_not_run_again_by_code_that_would_not_let_it_in() {
     let (cluster, _, slow) =
         deploy_during_a_claim(&APP.replace("{ guard }", "{ guard, access: 'internal' }"));
     let status = slow.join().unwrap().status;
-    assert!(matches!(status, 200 | 503) && !cluster.run("logs handles").contains("new code"), "{status}");
+    assert!(
+        matches!(status, 200 | 404 | 503) && !cluster.run("logs handles").contains("new code"),
+        "{status}"
+    );
 }
 
 #[test]
