@@ -4,7 +4,7 @@
 
 **The cause.** Each write dropped the answer under way, after waiting a second at most.
 
-**The fix.** Once that wait has run out, writes wait up to 15 s. Watches that are still overtaken for `giveUpAfterMs` say so.
+**The fix.** Once that wait has run out, writes wait up to 15 s, [if answers have proved that slow](writes-wait-for-failing-watches.md). Watches that are still overtaken for `giveUpAfterMs` say so.
 
 **Tests.** `sdk/test/watch.test.mjs`.
 

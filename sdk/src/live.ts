@@ -8,7 +8,7 @@
 import { HenceError, report } from "./error.js";
 import { TOO_MANY, type Watches } from "./watches.js";
 
-/** Mutations that follow each other closely keep results back for about this long, and then wait for one answer. */
+/** Mutations that follow each other closely keep results back for about this long, and then wait a limited time for one answer. */
 const MAX_HOLD_MS = 500;
 
 /** Both are absent until the first answer. If gateways cannot be reached, the last `data` stays beside the `error`. */
@@ -57,10 +57,19 @@ export class LiveResults {
   #lastInLine: Promise<unknown> = Promise.resolve();
   #heldSince?: number;
   #isReviewDue = false;
+  /** No result is shown while nobody can tell whose the page is. */
+  #isHidden = false;
 
   constructor(connection: Connection) {
     this.#connection = connection;
-    connection.watches.observe({ answered: () => this.#settle(), userChanged: () => this.#forgetUser() });
+    connection.watches.observe({
+      answered: () => {
+        this.#hide(false);
+        this.#settle();
+      },
+      userChanged: () => this.#forgetUser(),
+      userUnknown: () => this.#hide(true),
+    });
   }
 
   /** `args` is JSON. It gives the same object until that changes. */
@@ -129,9 +138,10 @@ export class LiveResults {
   }
 
   async #letResultsThrough(): Promise<void> {
-    const answered = this.#connection.watches.refresh();
+    const { watches } = this.#connection;
+    watches.catchUp();
     if (this.#queries.size === 0) this.#settle();
-    else if (performance.now() - (this.#heldSince ?? Infinity) > MAX_HOLD_MS) await answered;
+    else if (performance.now() - (this.#heldSince ?? Infinity) > MAX_HOLD_MS) await watches.letAnswerThrough();
   }
 
   /** One that there is no room for shows that as its error, until there is. */
@@ -144,8 +154,9 @@ export class LiveResults {
     // This is no snapshot's result, so the patches stay.
     const onTrouble = (error: HenceError) => {
       // With no token, nobody can tell whether the user whose results these are has signed out.
-      if (error.code === "no_token") query.settled = query.latest = NO_ANSWER;
+      if (error.code === "no_token") this.#forgetResults();
       query.settled = { ...query.settled, error };
+      this.#isHidden = false;
       this.#show();
     };
     query.stop = watches.add({ name: query.name, args: query.args, onResult, onError, onTrouble });
@@ -165,8 +176,21 @@ export class LiveResults {
     this.#show();
   }
 
+  #forgetResults(): void {
+    for (const query of this.#queries.values()) {
+      query.latest = query.stop ? NO_ANSWER : query.latest;
+      if (query.settled.data !== undefined) query.settled = NO_ANSWER;
+    }
+  }
+
+  #hide(isHidden: boolean): void {
+    if (isHidden === this.#isHidden) return;
+    this.#isHidden = isHidden;
+    this.#show();
+  }
+
   #show(): void {
-    const states = new Map(Array.from(this.#queries.values(), (query) => [query, query.settled]));
+    const states = new Map(Array.from(this.#queries.values(), (query) => [query, this.#isHidden ? NO_ANSWER : query.settled]));
     const update: Update = (name, change) => {
       for (const [query, state] of states) {
         if (query.name !== name || state.data === undefined) continue;

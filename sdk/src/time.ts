@@ -13,6 +13,12 @@ export function sleep(ms: number, signal: AbortSignal | undefined): Promise<unkn
   return unlessAborted(new Promise((wake) => (timer = setTimeout(wake, ms))), signal).finally(() => clearTimeout(timer));
 }
 
+/** Resolves when `work` has ended in any way, or after `ms`. */
+export function atMost(ms: number, work: Promise<unknown>): Promise<unknown> {
+  let timer: ReturnType<typeof setTimeout>;
+  return Promise.race([work.catch(() => {}), new Promise((wake) => (timer = setTimeout(wake, ms)))]).finally(() => clearTimeout(timer));
+}
+
 /** A longer timer fires at once, or throws. */
 export const LONGEST_TIMER_MS = 2 ** 31 - 1;
 

@@ -1,6 +1,8 @@
 import { onNetworkChange } from "./connections.js";
 import { HenceError, report } from "./error.js";
-import { sleep, unlessAborted } from "./time.js";
+import type { Session } from "./session.js";
+import { Starvation } from "./starvation.js";
+import { atMost, sleep } from "./time.js";
 
 const MAX_WATCHES = 256;
 export const TOO_MANY = `a client may have ${MAX_WATCHES} watches at most`;
@@ -11,12 +13,8 @@ const MIN_GAP_MS = 250;
 /** So many of a smaller size fit in one answer. */
 const MIN_KEPT_LENGTH = 4096;
 const LONGEST_PAUSE_MS = 30_000;
-/** The longest that a mutation's caller is kept waiting for the watches: at first, and once answers have proved slower. */
-const FIRST_HOLD_MS = 1000;
-const MAX_HOLD_MS = 15_000;
-/** An answer that a join has overtaken is dropped, unless so many in a row have been, over so long a time. */
-const MAX_OVERTAKEN = 2;
-const MAX_OVERTAKEN_MS = 1000;
+/** How long after `refresh` the user counts as the same, while `token` has not returned. */
+const UNKNOWN_USER_MS = 250;
 
 export interface Watch {
   name: string;
@@ -32,12 +30,16 @@ export interface Watch {
   /** That outcome as JSON, if it is large. After an error it is given again from here: all of them might not fit in one answer. */
   kept?: string;
   hasFailed?: boolean;
+  /** A later outcome, from an answer that was dropped. It is given if the next answer finds it unchanged. */
+  unshown?: Outcome;
 }
 
 export interface Observer {
   /** The watches have been told of all that an answer held, which may be nothing. */
   answered(): void;
   userChanged(): void;
+  /** The user may have signed out, and `token` is slow to say. The next answer or trouble ends that. */
+  userUnknown(): void;
 }
 
 /** One for each query that was asked. It is `null` if the outcome is still the same. */
@@ -50,34 +52,55 @@ export type Outcome = null | {
 /** Sends a batch to a gateway, and tries others until it gives up. There are no outcomes if none has changed. */
 type Ask = (body: string, waitMs: number, signal: AbortSignal) => Promise<Outcome[] | undefined>;
 
+/** A request for the watches' outcomes, until they have been told of its answer. */
+interface Request {
+  readonly waits: boolean;
+  readonly signal: AbortSignal;
+  /** Since it began, the user has changed, or a call has returned which may have seen or written more than it finds. */
+  isOvertaken: boolean;
+  ended?: Promise<void>;
+  /** All the calls that return meanwhile wait for this, which is not for long. */
+  hold?: Promise<unknown>;
+}
+
+/** Those that are running in each session. Several clients may share one. */
+const running = new WeakMap<Session, Set<Watches>>();
+
 /**
- * One client's live queries. A single call waits for them all, so they share a connection, and each answer is true of
+ * One client's live queries. A single request waits for them all, so they share a connection, and each answer is true of
  * one snapshot. It carries the session's tokens, so the next never goes back.
+ *
+ * Invariant: once a call has returned, no result is given that was asked for without that call's token. Tokens cannot be
+ * compared, so such an answer is dropped. So that frequent calls do not have all dropped, they are then held for the next.
  */
 export class Watches {
   readonly #all = new Set<Watch>();
   readonly #observers: Observer[] = [];
   /** They wait for the next answer or failure, or until nothing is watched. */
   readonly #waiting: (() => void)[] = [];
+  readonly #starvation = new Starvation();
   readonly #ask: Ask;
-  readonly #joins: () => number;
+  readonly #identify: () => Promise<unknown>;
+  readonly #session: Session;
   readonly #giveUpAfterMs: number;
-  /** Ends the call or the pause under way. There is none while nothing is watched. */
+  /** Ends the request or the pause under way. There is none while nothing is watched. */
   #turn?: AbortController;
-  /** The call under way, if it was told not to wait. */
-  #refresh?: Promise<unknown>;
-  /** Since when the results have lacked a new watch or one of the client's writes. */
-  #staleSince?: number;
-  #holdMs = FIRST_HOLD_MS;
-  /** How many answers in a row joins have overtaken, and when the first came. */
-  #overtaken?: { count: number; since: number };
+  #request?: Request;
   #user?: { id: unknown };
+  /** A listener has called `refresh`, so it may have signed the user out. */
+  #doubtsUser = false;
 
-  /** `joins` counts the other sessions that the client's has joined. */
-  constructor(ask: Ask, joins: () => number, giveUpAfterMs: number) {
-    this.#giveUpAfterMs = giveUpAfterMs;
-    this.#joins = joins;
+  /** `identify` finds out who is signed in, and tells `belongTo`. */
+  constructor(ask: Ask, identify: () => Promise<unknown>, session: Session, giveUpAfterMs: number) {
     this.#ask = ask;
+    this.#identify = identify;
+    this.#session = session;
+    this.#giveUpAfterMs = giveUpAfterMs;
+  }
+
+  /** Takes word of a call whose token is in the session. Once this resolves, no result lacks what it saw or wrote. */
+  static async follow(session: Session, hasWritten: boolean): Promise<void> {
+    await Promise.all(Array.from(running.get(session) ?? [], (watches) => watches.#follow(hasWritten)));
   }
 
   get isFull(): boolean {
@@ -89,7 +112,7 @@ export class Watches {
     if (this.isFull) throw new RangeError(TOO_MANY);
     this.#all.add(watch);
     if (!this.#turn) void this.#run();
-    else if (!this.#refresh) this.#askAgain();
+    else if (!this.#isRefreshing) this.#askAgain();
     return () => {
       if (this.#all.delete(watch) && this.#all.size === 0) this.#turn?.abort();
     };
@@ -102,116 +125,153 @@ export class Watches {
   /** Asks again at once, even if nothing has changed. It resolves when that has been answered or has failed. */
   async refresh(): Promise<void> {
     if (!this.#turn) return;
+    this.#doubtsUser = true;
     this.#askAgain();
-    await new Promise<void>((wake) => this.#waiting.push(wake));
+    const answered = this.#nextAnswer();
+    const timer = setTimeout(() => this.#observers.forEach((it) => it.userUnknown()), UNKNOWN_USER_MS);
+    void Promise.race([answered, this.#identify().catch(() => {})]).then(() => clearTimeout(timer));
+    await answered;
   }
 
-  /** Takes word of a mutation whose token is in the session. Once this resolves, no result lacks it. */
-  async wrote(): Promise<void> {
-    // Writes in quick succession would have every answer dropped, so now and then one lets an answer arrive first.
-    const isStarved = performance.now() - (this.#staleSince ?? Infinity) > MIN_GAP_MS;
-    if (isStarved && this.#refresh) {
-      const limit = AbortSignal.timeout(this.#holdMs);
-      await unlessAborted(this.#refresh, limit).catch(() => {});
-      if (limit.aborted) this.#holdMs = MAX_HOLD_MS;
-    }
-    if (this.#turn) this.#askAgain();
+  /** Has a new answer come soon, in place of any that is on its way. A slow one is left to end, which shows how slow it is. */
+  catchUp(): void {
+    if (this.#request) this.#request.isOvertaken = true;
+    if (this.#turn && !(this.#isRefreshing && this.#starvation.isStarved)) this.#askAgain();
+  }
+
+  /** Waits for the answer that `catchUp` has asked for, but no longer than a call is held, and not if that is behind a slow one. */
+  async letAnswerThrough(): Promise<void> {
+    const isBehind = this.#request?.isOvertaken && !this.#request.signal.aborted;
+    if (this.#turn && !isBehind) await atMost(this.#starvation.holdMs, this.#nextAnswer());
   }
 
   /** Takes word of who is signed in. What was asked for anyone else is dropped, and each watch gets its outcome afresh. */
   belongTo(id: unknown): void {
     if (id === (this.#user ??= { id }).id) return;
     this.#user = { id };
-    for (const watch of this.#all) watch.digest = undefined;
+    if (this.#request) this.#request.isOvertaken = true;
+    for (const watch of this.#all) watch.digest = watch.unshown = undefined;
     if (this.#turn) this.#askAgain();
     for (const observer of this.#observers) observer.userChanged();
   }
 
-  #wakeWaiting(): void {
-    for (const wake of this.#waiting.splice(0)) wake();
+  /** Whether a request is under way that was told not to wait. */
+  get #isRefreshing(): boolean {
+    return this.#request?.waits === false;
+  }
+
+  async #follow(hasWritten: boolean): Promise<void> {
+    const request = this.#request;
+    if (request?.ended && !request.waits && !request.isOvertaken && this.#starvation.isStarved) {
+      await (request.hold ??= atMost(this.#starvation.holdMs, request.ended));
+    }
+    // After a read, a wait goes on: it is answered if there is anything to show.
+    if (request) request.isOvertaken = true;
+    if (hasWritten) this.catchUp();
+  }
+
+  #nextAnswer(): Promise<void> {
+    return new Promise((wake) => this.#waiting.push(wake));
+  }
+
+  #wake(count: number): void {
+    for (const wake of this.#waiting.splice(0, count)) wake();
   }
 
   #askAgain(): void {
-    this.#staleSince ??= performance.now();
+    this.#starvation.begin();
     this.#turn?.abort();
   }
 
   async #run(): Promise<void> {
-    let [failures, nextAt] = [0, 0];
+    let [failures, nextAt, nextWaitAt] = [0, 0, 0];
+    const ofSession = running.get(this.#session) ?? new Set();
+    running.set(this.#session, ofSession.add(this));
     // An answer that is on its way needs no help, as its silence is soon noticed.
-    const stopListening = onNetworkChange(() => this.#refresh || this.#askAgain());
+    const stopListening = onNetworkChange(() => this.#isRefreshing || this.#askAgain());
     while (this.#all.size > 0) {
       const { signal } = (this.#turn = new AbortController());
       try {
-        // Even with no pause, the watches that are begun together go in one call.
+        // Even with no pause, the watches that are begun together go in one request.
         await sleep(Math.max(0, nextAt - performance.now()), signal);
-        const watches = [...this.#all];
-        const waits = this.#staleSince === undefined && watches.every(({ digest, hasFailed }) => digest && !hasFailed);
-        nextAt = waits ? performance.now() + MIN_GAP_MS : 0;
-        const exchange = this.#exchange(watches, waits ? WAIT_MS : 0, signal);
-        this.#refresh = waits ? undefined : exchange;
-        await exchange;
-        failures = 0;
+        const [watches, began] = [[...this.#all], performance.now()];
+        const waits = !this.#starvation.isStale && watches.every(({ digest, hasFailed }) => digest && !hasFailed);
+        const request: Request = (this.#request = { waits, signal, isOvertaken: false });
+        await (request.ended = this.#exchange(watches, request));
+        if (waits) nextWaitAt = began + MIN_GAP_MS;
+        [failures, nextAt] = [0, this.#starvation.isStale ? 0 : nextWaitAt];
       } catch (error) {
         nextAt = 0;
-        if (signal.aborted) {
-          this.#reportStarvation();
+        if (!signal.aborted) {
+          nextAt = performance.now() + Math.min(LONGEST_PAUSE_MS, 1000 * 2 ** failures++) * (0.5 + Math.random() / 2);
+          this.#fail(error as HenceError);
           continue;
         }
-        nextAt = performance.now() + Math.min(LONGEST_PAUSE_MS, 1000 * 2 ** failures++) * (0.5 + Math.random() / 2);
-        this.#fail(error as HenceError);
       } finally {
-        this.#refresh = undefined;
+        this.#request = undefined;
+      }
+      if (this.#starvation.hasLasted(this.#giveUpAfterMs)) {
+        this.#fail(new HenceError("each answer was overtaken by one of this client's calls or joins", "timed_out", 0, "no", ""));
       }
     }
     stopListening();
-    this.#turn = this.#staleSince = this.#overtaken = undefined;
-    this.#wakeWaiting();
+    ofSession.delete(this);
+    this.#turn = undefined;
+    this.#starvation.end();
+    this.#wake(Infinity);
   }
 
-  async #exchange(watches: Watch[], waitMs: number, signal: AbortSignal): Promise<void> {
-    const item = ({ name, args, digest }: Watch) =>
-      `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(digest ?? null)}}`;
-    const [joins, began] = [this.#joins(), performance.now()];
-    const outcomes = await this.#ask(`[${watches.map(item).join(",")}]`, waitMs, signal);
-    const isOvertaken = this.#joins() !== joins;
-    if (isOvertaken && !this.#isStarvedByJoins()) this.#askAgain();
-    signal.throwIfAborted();
-    this.#staleSince = isOvertaken ? performance.now() : undefined;
-    this.#overtaken = undefined;
-    if (!waitMs && performance.now() - began < FIRST_HOLD_MS) this.#holdMs = FIRST_HOLD_MS;
-    watches.forEach((watch, index) => {
-      const outcome = outcomes?.[index] ?? (watch.hasFailed && watch.digest && watch.kept ? (JSON.parse(watch.kept) as Outcome) : null);
-      if (!outcome) return;
-      const [{ digest, result, error }, json] = [outcome, JSON.stringify(outcome)];
-      [watch.digest, watch.kept, watch.hasFailed] = [digest, json.length < MIN_KEPT_LENGTH ? undefined : json, false];
-      if (!error) this.#tell(watch, () => watch.onResult(result));
-      else this.#tell(watch, () => watch.onError(new HenceError(error.detail, error.code, error.status, "no", "", error.data)));
-    });
-    for (const observer of this.#observers) observer.answered();
-    this.#wakeWaiting();
+  async #exchange(watches: Watch[], request: Request): Promise<void> {
+    const item = ({ name, args, digest, unshown }: Watch) =>
+      `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(unshown?.digest ?? digest ?? null)}}`;
+    const [joins, began] = [this.#session.joins, performance.now()];
+    const outcomes = await this.#ask(`[${watches.map(item).join(",")}]`, request.waits ? WAIT_MS : 0, request.signal);
+    request.signal.throwIfAborted();
+    if (request.waits && !outcomes) return;
+    if (!request.waits) this.#starvation.answeredIn(performance.now() - began);
+    watches.forEach((watch, index) => (watch.unshown = outcomes?.[index] ?? watch.unshown));
+    const lacksJoin = this.#session.joins !== joins;
+    if (request.isOvertaken || (lacksJoin && !this.#starvation.excusesJoin())) return this.#starvation.dropped();
+    this.#starvation.end();
+    if (lacksJoin) this.#starvation.begin();
+
+    // One who calls `refresh` from now on waits for the next answer.
+    const waiting = this.#waiting.length;
+    const steps = [...watches.map((watch) => () => this.#give(watch)), ...this.#observers.map((it) => () => it.answered())];
+    this.#doubtsUser = false;
+    for (const step of steps) {
+      while (this.#doubtsUser) {
+        this.#doubtsUser = false;
+        await this.#identify();
+        if (request.isOvertaken) return;
+      }
+      step();
+    }
+    this.#wake(waiting);
   }
 
-  /** Counts an answer that was asked for before a join. Unlike a mutation's caller, a join cannot be kept waiting to let one through. */
-  #isStarvedByJoins(): boolean {
-    const overtaken = (this.#overtaken ??= { count: 0, since: performance.now() });
-    return overtaken.count++ >= MAX_OVERTAKEN && performance.now() - overtaken.since >= MAX_OVERTAKEN_MS;
-  }
-
-  #reportStarvation(): void {
-    if (performance.now() - (this.#staleSince ?? Infinity) <= this.#giveUpAfterMs) return;
-    this.#staleSince = performance.now();
-    this.#fail(new HenceError("each answer was overtaken by one of this client's writes or joins", "timed_out", 0, "no", ""));
+  #give(watch: Watch): void {
+    const outcome = watch.unshown ?? (watch.hasFailed && watch.digest && watch.kept ? (JSON.parse(watch.kept) as Outcome) : null);
+    watch.unshown = undefined;
+    if (!outcome || (outcome.digest === watch.digest && !watch.hasFailed)) return;
+    const [{ digest, result, error }, json] = [outcome, JSON.stringify(outcome)];
+    [watch.digest, watch.kept, watch.hasFailed] = [digest, json.length < MIN_KEPT_LENGTH ? undefined : json, false];
+    if (!error) this.#tell(watch, () => watch.onResult(result));
+    else this.#tell(watch, () => watch.onError(new HenceError(error.detail, error.code, error.status, "no", "", error.data)));
   }
 
   /** Each watch is then given its next outcome even if that is the same as before, so that it knows the trouble is over. */
   #fail(error: HenceError): void {
+    const waiting = this.#waiting.length;
+    this.#doubtsUser = false;
     for (const watch of Array.from(this.#all)) {
       watch.hasFailed = true;
       if (!watch.kept) watch.digest = undefined;
       this.#tell(watch, () => watch.onTrouble(error));
     }
-    this.#wakeWaiting();
+    // A listener's `refresh` ends the pause that follows only if the user has changed. Otherwise it would ask without end.
+    if (this.#doubtsUser) this.#identify().catch(() => {});
+    this.#wake(waiting);
   }
 
   #tell(watch: Watch, listener: () => void): void {

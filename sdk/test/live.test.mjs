@@ -13,16 +13,16 @@ async function until(condition) {
 
 /** The query `me` gives the user's id. Calls are left for the test to answer. */
 async function page(t) {
-  const state = { user: "ada", calls: [], isDown: false };
+  const state = { user: "ada", calls: [], isDown: false, isSilent: false };
   const server = await gateway(t, (response) => {
     const { url, headers } = response.req;
     const { sub } = JSON.parse(atob(headers.authorization.split(".")[1]));
     if (!url.endsWith("/watch")) state.calls.push({ sub, save: () => ok(response.setHeader("Hence-Mutation", "1"), "w") });
     else if (state.isDown) problem(response, 400, "results_too_large");
-    else if (headers["hence-wait"] === "0") response.writeHead(200, { "Hence-Session": "t" }).end(JSON.stringify([{ digest: sub, result: sub }]));
+    else if (headers["hence-wait"] === "0" && !state.isSilent) response.writeHead(200, { "Hence-Session": "t" }).end(JSON.stringify([{ digest: sub, result: sub }]));
   });
-  const token = () => (state.user ? `h.${btoa(JSON.stringify({ sub: state.user }))}.s` : Promise.reject(new Error("sign in first")));
-  const hence = client([server], { key: undefined, patienceMs: 60_000, token });
+  const token = async () => (state.user ? `h.${btoa(JSON.stringify({ sub: await state.user }))}.s` : Promise.reject(new Error("sign in first")));
+  const hence = client([server], { key: undefined, patienceMs: 600_000, giveUpAfterMs: 600_000, token });
   const [live, shown] = [new LiveResults(connectionOf(hence)), []];
   t.after(live.subscribe("me", "{}", () => shown.push(live.get("me", "{}").data)));
   await until(() => shown.length > 0);
@@ -87,4 +87,52 @@ test("a page may replace all its queries in one render, and those past the limit
   assert.equal(live.get("row", "1256").error.code, "too_many_watches");
   stops[0]();
   await until(() => live.get("row", "1256").data === 1256);
+});
+
+test("mutations are all sent though the watches get no answer", { timeout: 120_000 }, async (t) => {
+  const it = await page(t);
+  it.isSilent = true;
+  const appended = ["1", "2", "3", "4"].map(it.append);
+  // By now results have been kept back for long enough that the next mutation waits for them.
+  await sleep(600);
+  for (let call = 0; call < appended.length; call++) {
+    await until(() => it.calls.length > call || t.signal.aborted);
+    it.calls[call].save();
+  }
+  await Promise.all(appended);
+  assert.deepEqual(it.live.get("me", "{}"), { data: "ada1234" });
+});
+
+test("results come between mutations that never pause, though each answer takes longer than the first hold", async (t) => {
+  let saved = 0;
+  const server = await gateway(t, (response) => {
+    const outcomes = JSON.stringify([{ digest: `${saved}`, result: { saved, patched: 0 } }]);
+    if (!response.req.url.endsWith("/watch")) setTimeout(() => ok(response.setHeader("Hence-Mutation", "1"), `w${++saved}`), 50);
+    else setTimeout(() => response.writeHead(200, { "Hence-Session": "t" }).end(outcomes), 1200);
+  });
+  const live = new LiveResults(connectionOf(client([server], { patienceMs: 60_000 }))), shown = () => live.get("count", "{}").data;
+  t.after(live.subscribe("count", "{}", () => {}));
+  const add = () => live.mutate("add", "{}", (update) => update("count", (data) => ({ ...data, patched: data.patched + 1 })));
+  // One always waits behind the one that is out.
+  let [last, made] = [add(), 1];
+  while (!shown()?.saved) {
+    const earlier = last;
+    [last, made] = [add(), made + 1];
+    await earlier;
+  }
+  assert.equal(shown().saved + shown().patched, made);
+  await last;
+});
+
+test("no result shows after a refresh while the token is awaited", { timeout: 120_000 }, async (t) => {
+  const it = await page(t);
+  for (const next of ["ada", "bob"]) {
+    let signIn;
+    it.user = new Promise((resolve) => (signIn = resolve));
+    const refreshed = it.hence.refresh();
+    await until(() => it.shown.at(-1) === undefined || t.signal.aborted);
+    signIn(next);
+    await refreshed;
+  }
+  assert.deepEqual(it.shown, ["ada", undefined, "ada", undefined, "bob"]);
 });

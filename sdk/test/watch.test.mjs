@@ -16,6 +16,7 @@ async function watched(t, batches = channel()) {
   const server = await gateway(t, async (response, count) => {
     const { url, headers } = response.req;
     if (url.endsWith("/write")) return ok(response.setHeader("Hence-Mutation", "1"), `w${count}`);
+    if (url.endsWith("/throw")) return problem(response, 422, "function_error", { "Hence-Session": `q${count}` });
     if (!url.endsWith("/watch")) return ok(response, `q${count}`);
     const answer = (token, ...outcomes) => response.writeHead(outcomes.length ? 200 : 204, { "Hence-Session": token }).end(JSON.stringify(outcomes));
     const queries = await json(response.req).catch(() => undefined);
@@ -57,12 +58,13 @@ test("a mutation has the wait abandoned and its token sent, and a query does not
   const waiting = await one.next();
   await hence.call("read");
   waiting.answer("t2", { digest: "2", result: 2 });
+  (await one.next()).answer("t2");
 
   const abandoned = await one.next();
   await hence.call("write");
   abandoned.answer("t3", { digest: "3", result: "without the write" });
   const refresh = await one.next();
-  assert.deepEqual([refresh.wait, refresh.session], ["0", "w5"]);
+  assert.deepEqual([refresh.wait, refresh.session], ["0", "w6"]);
   refresh.answer("t4", { digest: "4", result: 4 });
   assert.deepEqual([await a.next(), await a.next(), await a.next()], [1, 2, 4]);
 });
@@ -131,7 +133,9 @@ test("a watch follows a change of user, whether a call or its own answer shows i
     if (calls) await hence.call("read");
     adas.answer("t2", { digest: "2", result: "for Ada alone" });
     const again = await one.next();
-    again.answer("t3", { digest: "3", result: 3 });
+    // The call may have overtaken that, which is then asked again.
+    const answer = (request) => (request.answer("t3", { digest: "3", result: 3 }), one.next().then(answer));
+    void answer(again);
     assert.deepEqual([await a.next(), await a.next()], [1, 3]);
     assert.deepEqual([again.wait, again.headers.authorization ?? null], ["0", next && `Bearer ${jwt(next)}`]);
     a.stop();
@@ -224,4 +228,57 @@ test("a wait allows its queries as long as they last took, and no longer once th
   problem(waiting.response, 503, "unavailable");
   (await one.next()).answer("t2");
   assert.equal(timeoutOf(await one.next()), 3000);
+});
+
+test("no result is older than a call that has returned in its session", async (t) => {
+  for (const [name, isShared] of [["read", false], ["throw", false], ["read", true]]) {
+    const one = await watched(t), hence = client([one], { patienceMs: 60_000 });
+    const [a, b] = [watch(t, hence, "a"), watch(t, hence, "b")];
+    (await one.next()).answer("t1", { digest: "a1", result: "none" }, { digest: "b1", result: 1 });
+    const overtaken = await one.next();
+    await (isShared ? client([one], { session: hence.session }) : hence).call(name).catch(() => {});
+    overtaken.answer("t2", { digest: "a2", result: "secret" }, { digest: "b2", result: 2 });
+    const again = await one.next();
+    again.answer("t3", { digest: "a3", result: "hidden" }, null);
+    assert.deepEqual([await a.next(), await a.next(), await b.next(), await b.next()], ["none", "hidden", 1, 2]);
+    assert.deepEqual([again.wait, again.session, again.queries.map(({ unless }) => unless)], ["0", "q3,t2", ["a2", "b2"]]);
+    a.stop();
+    b.stop();
+  }
+});
+
+test("reads that come faster than answers do not starve a watch, and it is behind none that has returned", async (t) => {
+  // A token here is the number of the last read that it holds, and so is a result.
+  const lastRead = (tokens = "") => Math.max(...tokens.split(",").map((token) => Number(token.slice(1))));
+  const slowly = ({ answer, session }, read = lastRead(session)) =>
+    setTimeout(() => answer(`q${read}`, { digest: `d${read}`, result: read }), 40);
+  const hence = client([await watched(t, { put: slowly })], { patienceMs: 60_000 }), behind = [];
+  let [results, returned] = [0, 0];
+  t.after(hence.watch("a", {}, (read) => (results++, read >= returned || behind.push(returned))));
+  while (results < 3) {
+    await hence.call("read");
+    returned = lastRead(`${hence.session}`);
+  }
+  assert.deepEqual(behind, []);
+});
+
+test("a listener's refresh keeps the rest of that answer from the next user, and only from them", async (t) => {
+  for (const [next, told] of [["bob", "afresh"], [null, "afresh"], [new Error("signed out"), "no_token"], ["ada", "Ada's"]]) {
+    let [user, refreshed, isRefreshed] = ["ada", undefined, false];
+    const token = async () => (user instanceof Error ? Promise.reject(user) : user && `h.${btoa(JSON.stringify({ sub: user }))}.s`);
+    const one = await watched(t), hence = client([one], { key: undefined, token, patienceMs: 60_000 });
+    const signOut = () => ((user = next), (refreshed ??= hence.refresh().then(() => (isRefreshed = true))));
+    const [stop, inbox] = [hence.watch("isEnded", {}, signOut, { onError() {} }), watch(t, hence, "inbox")];
+    t.after(stop);
+    (await one.next()).answer("t1", { digest: "1", result: true }, { digest: "1", result: "Ada's" });
+    if (told !== "no_token") {
+      const again = await one.next();
+      assert.equal(isRefreshed, false);
+      again.answer("t2", { digest: "2", result: false }, { digest: "2", result: "afresh" });
+    }
+    await refreshed;
+    assert.equal(await inbox.next(), told);
+    stop();
+    inbox.stop();
+  }
 });
