@@ -11,3 +11,6 @@
 **Tests.** `a_gateway_that_is_told_to_stop_waits_for_a_slow_client`.
 
 **What it cost.** A client that does not read can hold a stop up for `--request-limit-s`.
+
+**That kept a busy gateway for the whole limit.** An independent test found that a client which goes on calling always has some 503s on their way, and they counted as answers. A connection may now have as much undelivered as its refusals of the last 200 ms add up to.
+To send `GOAWAY` was rejected: the `h2` crate then ends the connection once it has handed over its last frame, which would cut a slow answer again. The test is `a_gateway_that_is_leaving_waits_for_answers…`.

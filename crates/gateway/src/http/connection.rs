@@ -97,6 +97,8 @@ pub struct Connection {
     pub is_proven: bool,
     /// It is in its worker's queue of strangers.
     pub awaits_turn: bool,
+    /// About the size of the refusals that a gateway which is leaving has lately sent on it.
+    pub refused_bytes: usize,
     pub purpose: Purpose,
     /// Its last read took all that it might.
     pub has_more: bool,
@@ -128,6 +130,7 @@ impl Connection {
             version: version(stream),
             is_proven: false,
             awaits_turn: false,
+            refused_bytes: 0,
             purpose: Purpose::default(),
             has_more: false,
             queued: None,
@@ -146,9 +149,9 @@ impl Connection {
     }
 
     /// Whether a response would be cut if the process ended. The kernel goes on sending, but drops what it holds as soon as the
-    /// client says anything more, as one of HTTP/2 does. A steady trickle of refusals does not count.
+    /// client says anything more, as one of HTTP/2 does. Refusals do not count, as a client that goes on calling always has some on their way.
     pub fn is_sending(&self) -> bool {
-        self.protocol().undelivered_bytes() > ONE_PACKET
+        self.protocol().undelivered_bytes() > ONE_PACKET + self.refused_bytes
     }
 
     pub fn is_http2(&self) -> bool {

@@ -41,6 +41,8 @@ const STRANGERS_TIME: Duration = Duration::from_millis(1);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How often it says whether it is still sending, once its gateway is leaving.
 const REPORT_SENDING_EVERY: Duration = Duration::from_millis(50);
+/// No fewer than a refusal has in all.
+const REFUSAL_BYTES: usize = 400;
 /// How soon it looks again whether a gateway that was behind can take more large requests.
 const RECHECK_GATEWAY: Duration = Duration::from_micros(500);
 
@@ -323,6 +325,12 @@ impl Worker {
                 Answer::Health(Ok(())) => Reply::healthy(),
                 Answer::Health(Err(problem)) => Reply::problem(problem),
             };
+            if reply.status == 503
+                && self.inboxes[self.number].is_leaving()
+                && let Some(connection) = self.connections.get_mut(slot)
+            {
+                connection.refused_bytes += REFUSAL_BYTES;
+            }
             self.step(slot, now, |connection, _, _| connection.respond(ticket, &reply, now));
             self.limit_memory(now);
         }
@@ -337,6 +345,8 @@ impl Worker {
         if now >= self.next_report {
             self.next_report = now + REPORT_SENDING_EVERY;
             inbox.is_sending.store(self.connections.iter().any(|(_, it)| it.is_sending()), Relaxed);
+            // What is left after each report adds up to the refusals of 200 ms.
+            self.connections.iter_mut().for_each(|(_, it)| it.refused_bytes = it.refused_bytes * 3 / 4);
         }
         self.next_report
     }
@@ -535,6 +545,11 @@ mod tests {
     /// A worker with so many new HTTP/2 connections, and their clients' ends.
     fn with_connections(count: usize) -> (Worker, Vec<UnixStream>) {
         let (mut worker, _) = new_worker();
+        let clients = connect(&mut worker, count);
+        (worker, clients)
+    }
+
+    fn connect(worker: &mut Worker, count: usize) -> Vec<UnixStream> {
         let connect = |_| {
             let (ours, theirs) = UnixStream::pair().unwrap();
             let mut stream = Stream::new(ours.into(), None, &worker.poller, 0).unwrap();
@@ -542,8 +557,7 @@ mod tests {
             worker.open_http2(stream, Vec::new(), Moment(0));
             theirs
         };
-        let clients = Vec::from_iter((0..count).map(connect));
-        (worker, clients)
+        Vec::from_iter((0..count).map(connect))
     }
 
     #[test]
@@ -577,6 +591,40 @@ mod tests {
         assert_eq!(turns.concat().len(), 200);
         assert!(turns.iter().all(|calls| calls.len() <= 11), "{turns:?}");
         assert!(turns[..2].concat().contains(&"other".into()), "{turns:?}");
+    }
+
+    /// The client has yet to take any of them, as if it were far away.
+    #[test]
+    fn a_gateway_that_is_leaving_waits_for_answers_but_not_for_its_refusals_of_new_calls() {
+        let served = crate::Served::empty("token".repeat(50));
+        for (response, is_awaited) in [(Ok(served), true), (Err(Problem::NoLease), false)] {
+            let ((mut worker, batches), io) = (new_worker(), &mut Slow::default());
+            let mut client = connect(&mut worker, 1).remove(0);
+            client.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").unwrap();
+            for stream in (1..200).step_by(2) {
+                client
+                    .write_all(
+                        &[b"\0\0\x0b\x01\x05\0\0\0", &[stream][..], b"\x82\x86\x04\x07/health"].concat(),
+                    )
+                    .unwrap();
+            }
+            worker.ready(
+                Event { token: FIRST_HOST_TOKEN, readable: true, writable: false, is_last: false },
+                io,
+            );
+            let mut answers = Vec::new();
+            while answers.len() < 100 {
+                worker.poll(io);
+                for batch in batches.try_iter() {
+                    answers
+                        .extend(batch.requests().map(|(ticket, _)| (ticket, Answer::Call(response.clone()))));
+                }
+            }
+            worker.inboxes[0].announce_departure();
+            worker.inboxes[0].leave(Delivery::Answers(Answers { answers, load: None }));
+            worker.poll(io);
+            assert_eq!(worker.inboxes[0].is_sending.load(Relaxed), is_awaited);
+        }
     }
 
     #[test]

@@ -21,6 +21,10 @@ use crate::{Problem, Response, Served};
 pub const MAX_RUNNING: usize = 16;
 /// For all of a batch together.
 const MAX_RESULT_BYTES: usize = 16 << 20;
+/// If more of its queries run out of time, the fault is probably not theirs.
+const MAX_TIMEOUTS: usize = 2;
+/// A query that has missed too many keys may find more of them cached. So a run tries such queries again, this often in all.
+const MAX_WARMER_TRIES: usize = 2;
 
 /// What a query's outcome rests on.
 pub struct Basis {
@@ -40,9 +44,11 @@ pub struct Run {
     latest_now: Time,
     started: usize,
     running: usize,
-    /// The queries that an overload has refused and that are to run again, and how many it has refused in all.
+    /// The queries that are to run again, and how many an overload has refused in all.
     refused: Vec<usize>,
     refusals: usize,
+    timeouts: usize,
+    warmer_tries: usize,
     /// Each query that has an outcome which its client lacks, and that outcome's digest.
     changed: Vec<(usize, Response, String)>,
     changed_bytes: usize,
@@ -54,7 +60,7 @@ pub struct Run {
     pub is_torn: bool,
     /// It is torn because one found a key expired above its snapshot, where a renewal may lie.
     pub is_behind_dates: bool,
-    /// One of its queries read too many keys, so no write will say when it no longer does.
+    /// One of its queries read too much or ran too long, so no write will say when it no longer does.
     pub lacks_reads: bool,
     /// When the first of the keys that it read expires. No write will say so.
     pub expires: Option<Time>,
@@ -150,7 +156,7 @@ impl Run {
         }
     }
 
-    /// Takes a query's response. A refusal that no retry would change is that query's outcome, if it is one of a batch.
+    /// Takes a query's response.
     pub fn take(&mut self, question: &Question, query: usize, mut response: Response, basis: Option<Basis>) {
         self.running -= 1;
         self.effort.queries += 1;
@@ -187,7 +193,7 @@ impl Run {
             }
         }
         if let Err(problem) = &response
-            && (problem.is_retryable() || !question.is_batch)
+            && !self.takes_as_outcome(problem, question)
         {
             return self.fail(problem.clone());
         }
@@ -195,12 +201,35 @@ impl Run {
         let digest = digest_of(&reply);
         self.effort.bytes += reply.body.len();
         if question.queries[query].unless.as_ref() != Some(&digest) {
+            if matches!(response, Err(Problem::TooManyMisses(_))) && self.warmer_tries < MAX_WARMER_TRIES {
+                self.warmer_tries += 1;
+                return self.refused.push(query);
+            }
             self.changed_bytes += reply.body.len();
             self.changed.push((query, response, digest));
         }
         if self.changed_bytes > MAX_RESULT_BYTES {
             self.fail(Problem::ResultsTooLarge);
         }
+    }
+
+    /// Whether a problem is one query's own, and so must not keep the others' results from their client.
+    fn takes_as_outcome(&mut self, problem: &Problem, question: &Question) -> bool {
+        let is_own = match problem {
+            _ if !problem.is_retryable() => return question.is_batch,
+            Problem::TooManyMisses(cpu) => {
+                self.stats.cpu += *cpu;
+                true
+            }
+            // A client that has allowed less than it might is to allow more.
+            Problem::TimedOut if !question.is_hurried => {
+                self.timeouts += 1;
+                self.timeouts <= MAX_TIMEOUTS
+            }
+            _ => false,
+        };
+        self.lacks_reads |= is_own;
+        is_own && question.queries.len() > 1
     }
 
     fn count(&mut self, stats: Stats) {

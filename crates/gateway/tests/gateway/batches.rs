@@ -9,7 +9,7 @@ use hence_wire::message::wake::Wait;
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::{Executor, LARGE, STUCK};
+use crate::stand_ins::{Executor, GREEDY, LARGE, STUCK};
 
 fn send_batch(rig: &mut Rig, arguments: &[&str]) -> usize {
     let items = Vec::from_iter(arguments.iter().map(|it| format!(r#"{{"function":"echo","args":{it}}}"#)));
@@ -147,4 +147,19 @@ fn a_wait_that_has_found_no_room_for_its_keys_does_not_run_again_to_be_told_so()
     let again = rig.send(unchanged(&digest()));
     rig.run(100);
     assert_eq!((rig.calls[again].status, rig.seen(0).len()), (Some(429), 570));
+}
+
+#[test]
+fn a_query_that_reads_too_much_or_runs_too_long_fails_only_itself() {
+    for (batch, status) in [
+        (&[GREEDY, "1"][..], 200),
+        (&["1", STUCK], 200),
+        (&[GREEDY], 503),
+        (&["1", STUCK, STUCK, STUCK], 504),
+    ] {
+        let mut rig = Rig::new(1, Duration::ZERO);
+        let ticket = send_batch(&mut rig, batch);
+        rig.run(31_000);
+        assert_eq!(rig.calls[ticket].status, Some(status), "{batch:?}");
+    }
 }

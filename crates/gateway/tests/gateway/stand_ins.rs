@@ -216,6 +216,9 @@ impl Machine for Controller {
 /// The arguments of a request whose key's date is never checked.
 pub const MISDATED: &str = "\"misdated\"";
 
+/// Those of one that misses too many keys each time.
+pub const GREEDY: &str = "\"greedy\"";
+
 /// Runs requests one after another, each taking `cost`, and answers `delay` later.
 pub struct Executor {
     pub cost: Duration,
@@ -272,9 +275,13 @@ impl Machine for Executor {
             Message::Invoke(Invoke::Ping) => io.send(from, Invoke::Pong.into()),
             Message::Invoke(Invoke::Cancel(id)) => self.cancelled.push(id),
             Message::Invoke(Invoke::Request(request)) => {
-                let misdated = (&*request.arguments == MISDATED).then_some(Refusal::DateUnchecked);
+                let by_arguments = match &*request.arguments {
+                    MISDATED => Some(Refusal::DateUnchecked),
+                    GREEDY => Some(Refusal::TooManyMisses(Duration::ZERO)),
+                    _ => None,
+                };
                 if let Some(refusal) =
-                    self.refusal.or(misdated).or((self.queue.len() >= self.room).then_some(BUSY))
+                    self.refusal.or(by_arguments).or((self.queue.len() >= self.room).then_some(BUSY))
                 {
                     self.refusals += 1;
                     return io.send(

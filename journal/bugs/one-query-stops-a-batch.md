@@ -1,0 +1,14 @@
+# One failing query stopped all of a client's watches
+
+**Found by** an independent test of the clients.
+
+**How it showed.** A page watched a query that always got `503 too_many_misses`. None of its other queries got a result again.
+
+**Cause.** Any refusal that may be retried failed the whole batch.
+
+**Fix.** That refusal is the query's own outcome, after two more tries on a warmer cache. So is a 504 after the whole limit on a request, unless more than two queries get one. Such a batch runs again every 5 s or so.
+A 504 after a shorter `Hence-Timeout` still fails the batch, as that is how a client learns to allow more.
+
+**Test.** `a_query_that_reads_too_much_or_runs_too_long_fails_only_itself`.
+
+**Cost.** Each of that client's results still waits for the failing query, as they are all of one snapshot.
