@@ -328,6 +328,12 @@ impl Leases {
                 || self.awaited.iter().any(|&(awaited, _)| time < awaited && awaited <= self.frontier)
         };
         let next = self.trail.advance(map, self.holders.gateways(), awaits_after, now);
+        // No lease is granted until then, so it does not wait for late caches.
+        if let Probe::Saved(probe) = self.probe
+            && probe <= self.trail.offered()
+        {
+            self.trail.hold_to(probe);
+        }
         if self.aging.back().map_or(self.aged_floor, |&(_, floor)| floor) < self.trail.floor() {
             self.aging.push_back((now + self.lease, self.trail.floor()));
         }

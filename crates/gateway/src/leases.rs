@@ -136,7 +136,7 @@ pub struct Leases {
 }
 
 impl Leases {
-    pub fn follow(&mut self, map: &Map, uplink: &Uplink, holder: u64) {
+    pub fn follow(&mut self, map: &Map, uplink: &Uplink, holder: u64, now: Moment) {
         if self.is_given_back {
             return;
         }
@@ -151,7 +151,9 @@ impl Leases {
             || !controllers().all(|address| self.controllers.contains_key(&address))
         {
             self.controllers = controllers().map(|address| (address, Granted::default())).collect();
-            (self.council, self.until, self.since) = (map.council(), End::default(), Moment(0));
+            (self.council, self.since) = (map.council(), Moment(0));
+            // That is a lapse like any other, which running calls wait out.
+            self.until.moment = self.until.moment.min(now);
         }
     }
 

@@ -138,7 +138,7 @@ impl Probes {
     }
 
     /// Takes a controller's choice of peers, and its count of the gateways that are guests.
-    pub fn set_peers(&mut self, chosen: &[Neighbour], guest_gateways: usize) {
+    pub fn set_peers(&mut self, chosen: &[Neighbour], guest_gateways: usize, io: &mut dyn Io) {
         self.guest_gateways = guest_gateways;
         // A controller that has just started may know too few.
         if chosen.len() < 2 || self.peers.iter().map(Peer::neighbour).eq(chosen.iter().copied()) {
@@ -148,6 +148,10 @@ impl Probes {
         for &neighbour in chosen {
             let known = earlier.extract_if(.., |peer| peer.neighbour() == neighbour).next();
             self.peers.push(known.unwrap_or_else(|| Peer::new(neighbour)));
+        }
+        // Its peers change again and again as a fleet grows.
+        for former in earlier.iter().filter(|former| chosen.iter().all(|it| it.address != former.address)) {
+            io.close(hence_wire::Peer::At(former.address));
         }
         self.next_reading_of_all = Moment(0);
     }

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use hence_causal::Time;
 use hence_gateway::{Call, Gateway, Problem};
+use hence_wire::map::Role;
 use hence_wire::message::floors::Round;
 
 use crate::rig::{MILLISECOND, Rig, call};
-use crate::stand_ins::BARRIER;
+use crate::stand_ins::{BARRIER, Executor};
 
 #[test]
 fn a_barrier_is_answered_once_a_majority_has_cleared_it() {
@@ -277,4 +278,24 @@ fn a_gateway_that_was_cut_off_fails_its_health_check_until_its_cache_has_caught_
     assert!(is_stuck(&mut rig));
     frontier.store(29_500_000, Relaxed);
     assert!(!is_stuck(&mut rig));
+}
+
+#[test]
+fn calls_that_are_running_when_the_controllers_change_wait_for_the_next_lease() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.delay = 50 * MILLISECOND);
+    let (node, _) = rig.first_controller().map.with_role(Role::Controller).last().unwrap();
+    rig.set(&[0, 1], |controller| {
+        controller.map.version += 1;
+        controller.map.nodes.remove(&node);
+    });
+    let paused = rig.world.host_of(rig.controllers[1]);
+    rig.world.pause(paused);
+    for _ in 0..40 {
+        rig.offer(1, 1);
+        rig.run(19);
+    }
+    rig.world.resume(paused);
+    rig.run(1500);
+    assert!(rig.slowest(0..rig.calls.len()) > 300 * MILLISECOND);
 }

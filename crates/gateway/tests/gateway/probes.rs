@@ -15,6 +15,7 @@ const BALANCER: [u8; 4] = [192, 0, 2, 1];
 #[derive(Default)]
 struct Echo {
     probes: usize,
+    is_hung_up_on: bool,
 }
 
 impl Machine for Echo {
@@ -26,7 +27,9 @@ impl Machine for Echo {
         }
     }
 
-    fn lost(&mut self, _: Peer, _: &mut dyn Io) {}
+    fn lost(&mut self, _: Peer, _: &mut dyn Io) {
+        self.is_hung_up_on = true;
+    }
 
     fn poll(&mut self, _: &mut dyn Io) -> Moment {
         Moment::NEVER
@@ -205,4 +208,13 @@ fn a_balancers_wall_clock_confirms_nothing() {
     let ticket = rig.send(stepped_back);
     rig.run(3000);
     assert_eq!(rig.calls[ticket].status, Some(503));
+}
+
+#[test]
+fn the_link_to_a_gateway_that_is_no_longer_a_peer_is_closed() {
+    let (mut rig, peers) = rig_with_peers(&[true, true, false]);
+    rig.set(&[0, 1, 2], |controller| _ = controller.peers.remove(0));
+    rig.run(1000);
+    let is_closed = |&peer| rig.world.inspect::<Echo>(peer).unwrap().is_hung_up_on;
+    assert_eq!(Vec::from_iter(peers.iter().map(is_closed)), [true, false, false]);
 }

@@ -16,7 +16,7 @@ impl Rig {
         });
     }
 
-    fn first_controller(&self) -> &Controller {
+    pub fn first_controller(&self) -> &Controller {
         self.world.inspect(self.controllers[0]).unwrap()
     }
 
