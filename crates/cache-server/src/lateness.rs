@@ -34,6 +34,11 @@ impl Lateness {
         self.due.filter(|&due| due > now).unwrap_or(Moment::NEVER).min(now + PERIOD)
     }
 
+    /// How late that is, for a turn at `now`.
+    pub fn overdue(&self, now: Moment) -> Duration {
+        self.due.map_or(Duration::ZERO, |due| now.since(due))
+    }
+
     /// Notes a turn at `now`, and when the next is due.
     pub fn turn(&mut self, now: Moment, next: Moment) {
         let Some(due) = self.due.replace(next.max(now)).filter(|&due| due <= now) else { return };

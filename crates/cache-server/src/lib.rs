@@ -19,6 +19,7 @@ mod misses;
 mod nearest;
 mod server;
 mod waits;
+mod wide_reads;
 
 pub use memory::Memory;
 pub use server::CacheServer;

@@ -59,9 +59,9 @@ impl Expected {
         self.by_tag.contains_key(&tag)
     }
 
-    /// Whether a key has changed since it was first expected.
-    pub fn has_changed(&self, tag: Tag) -> bool {
-        self.bytes > 0 && self.by_tag.get(&tag).is_some_and(|fills| fills.run.is_some())
+    /// Whether a key has changed since it was first expected, if it is.
+    pub fn has_changed(&self, tag: Tag) -> Option<bool> {
+        self.by_tag.get(&tag).map(|fills| fills.run.is_some())
     }
 
     pub fn begin(&mut self, tag: Tag) {

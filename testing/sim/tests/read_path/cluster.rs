@@ -83,6 +83,10 @@ impl Cluster {
     }
 
     pub fn with_stores(stores: usize, shards: u8, families: &[(&str, Kind)]) -> Cluster {
+        Cluster::with_sizes(stores, 16 << 20, shards, families)
+    }
+
+    pub fn with_sizes(stores: usize, cache_bytes: u64, shards: u8, families: &[(&str, Kind)]) -> Cluster {
         let layout = [
             (1, Role::Cache),
             (6.max(3 * usize::from(shards)), Role::Relay),
@@ -100,7 +104,7 @@ impl Cluster {
             nodes.push(Node { name, zone, dir, roles, ..Node::default() });
             hosts.push(host);
         }
-        let settings = Settings { shards, cache_bytes: Some(16 << 20), ..Settings::default() };
+        let settings = Settings { shards, cache_bytes: Some(cache_bytes), ..Settings::default() };
         let (map, regions) = (hence_control::found([7; 32], settings, 1, nodes), Regions::default());
         let region = regions.open("app", || 1).unwrap();
         let registry = start_roles(&mut world, &map, &hosts, &regions);

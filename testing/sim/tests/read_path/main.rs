@@ -13,3 +13,4 @@ mod slow_store;
 mod stalled_ledgers;
 mod stalls;
 mod wide_fleet;
+mod wide_reads;

@@ -314,10 +314,12 @@ fn hosts_that_keep_stalling_keep_their_brokered_leases_and_get_short_ones_again_
         assert_eq!((stalls.lapses, stalls.failed), (0, 0), "{stalls:?}");
         evening.run_for(32 * SECOND);
         let deaths = evening.measure("Those die", |evening| {
-            stalling.iter().for_each(|&host| evening.fleet.world.cut_power(host));
-            evening.run_for(2 * SECOND);
+            for &host in &stalling {
+                evening.fleet.world.cut_power(host);
+                evening.run_for(2 * SECOND);
+            }
         });
-        assert!(deaths.longest_barrier <= Duration::from_millis(800), "{deaths:?}");
+        assert!((400..800).contains(&deaths.longest_barrier.as_millis()), "{deaths:?}");
     });
 }
 
