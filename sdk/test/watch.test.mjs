@@ -282,3 +282,19 @@ test("a listener's refresh keeps the rest of that answer from the next user, and
     inbox.stop();
   }
 });
+
+test("watches soon allow a slow query much longer, and a refresh allows what it last took", async (t) => {
+  let aheadMs = 0;
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + aheadMs);
+  const one = await watched(t), hence = client([one], { patienceMs: 20_000, giveUpAfterMs: 9_000_000 }), a = watch(t, hence, "a");
+  const timeoutOf = ({ headers }) => Number(headers["hence-timeout"]);
+  problem((await one.next()).response, 504, "timed_out");
+  const slow = await one.next();
+  aheadMs = 70_000;
+  slow.answer("t1", { digest: "1", result: 1 });
+  await a.next();
+  await one.next();
+  void hence.refresh();
+  assert.deepEqual([timeoutOf(slow), timeoutOf(await one.next()) >= 140_000], [80_000, true]);
+});
