@@ -75,6 +75,14 @@ pub enum Errand {
         is_owed: bool,
         found: Retirement,
     },
+    /// What a query found in a key of `app/witness/dating.ts`.
+    Dated {
+        id: String,
+        is_window: bool,
+        found: Dated,
+    },
+    /// What a request found in the feeds of `app/witness/ranking.ts`.
+    Ranked(Ranked),
     /// The greatest ordered id that a request found in its chat, if any, and those that it and its callees then made, in turn.
     OrderedIds {
         sent: Micros,
@@ -106,6 +114,32 @@ pub enum Errand {
         is_settled: bool,
         found: Erasure,
     },
+}
+
+/// One view of a set that keeps expiring. Each member is the time of the request that added it, a slash, and some letters.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dated {
+    pub now: u64,
+    /// Its members, as a read and a memo gave them.
+    pub found: Vec<String>,
+    pub recalled: Vec<String>,
+    /// All that were ever added, in order.
+    pub log: Vec<String>,
+}
+
+/// One view of some ordered feeds, and their merge.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ranked {
+    pub merged: Vec<u8>,
+    pub lanes: Vec<Lane>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lane {
+    /// Its entries, as a read and a memo gave them.
+    pub newest: Vec<u8>,
+    pub recalled: Vec<u8>,
+    pub appended: Vec<u8>,
 }
 
 /// One view of an id's keys of every kind.

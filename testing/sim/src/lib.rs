@@ -90,6 +90,8 @@ pub enum Focus {
     Sends,
     /// Indexes and a stream, in an app of their own, while processes die and links fail.
     Indexes,
+    /// A deploy that adds a guard and makes a family retirable, likewise, with retries and retired keys.
+    Deploys,
 }
 
 impl Focus {
@@ -133,6 +135,7 @@ pub fn run(seed: u64, trace: bool) -> Result<Summary, Failure> {
 pub fn run_focused(focus: Focus, seed: u64, trace: bool) -> Result<Summary, Failure> {
     let simulate = move || match simulation::Simulation::new(focus, seed, trace) {
         simulation if focus == Focus::Indexes => simulation.run_with_indexes(),
+        simulation if focus == Focus::Deploys => simulation.run_with_a_deploy(),
         simulation => simulation.run(),
     };
     let thread =

@@ -4,11 +4,13 @@ mod admissions;
 mod backups;
 mod commands;
 mod deletions;
+mod deploys;
 mod full_disks;
 mod imports;
 mod indexes;
 mod jobs;
 mod lost_ledgers;
+mod own_apps;
 mod repairs;
 mod restores;
 mod scans;
@@ -100,6 +102,8 @@ impl Simulation {
             | Focus::Growth
             | Focus::Indexes
             | Focus::Sends => {}
+            // Its keys are sent again until the end.
+            Focus::Deploys => plan.settings.receipt_life = Duration::from_secs(3600),
             Focus::Backups => plan.focus_on_backups(&mut random),
             Focus::Restores | Focus::Repairs | Focus::LostLedgers => {
                 plan.focus_on_using_backups(focus, &mut random)

@@ -7,12 +7,14 @@
 import { counter, feed, map, max, memo, mutation, query, register, set, versions } from "hence";
 
 export * from "./catalog";
+export * from "./dating";
 export * from "./errands";
 export * from "./erasing";
 export * from "./floods";
 export * from "./jobs";
 export * from "./lopsided";
 export * from "./ordering";
+export * from "./ranking";
 export * from "./retiring";
 export * from "./routes";
 export * from "./users";

@@ -38,6 +38,8 @@ const HOST: &str = "witness.test";
 const ROUTES: &str = include_str!("../../app/witness/routes.ts");
 const TICKETS: &str = include_str!("../../app/witness/tickets.ts");
 const RETIRING: &str = include_str!("../../app/witness/retiring.ts");
+const DATING: &str = include_str!("../../app/witness/dating.ts");
+const RANKING: &str = include_str!("../../app/witness/ranking.ts");
 const NEIGHBOURS_EXPORTS: &str = r#"export * from "./streamed";
     export { writeAndCompare as indexedWriteAndCompare, check as indexedCheck } from "./indexed";"#;
 const TOOLS: &str = "hardware";
@@ -290,6 +292,7 @@ impl Cluster {
             revoked_key: Some(key),
             takes_jwts: true,
             has_indexes: true,
+            is_from_level_1: status["level"] == 1 && self.programs[0] != self.programs[1],
         })
     }
 
@@ -328,6 +331,8 @@ impl Cluster {
         fs::write(folder.join("streamed.ts"), STREAMED)?;
         fs::write(folder.join("ordering.ts"), ORDERING)?;
         fs::write(folder.join("retiring.ts"), RETIRING)?;
+        fs::write(folder.join("dating.ts"), DATING)?;
+        fs::write(folder.join("ranking.ts"), RANKING)?;
         fs::write(folder.join("tickets.ts"), TICKETS)?;
         let parity = format!("IS_ODD: boolean = {}", edition % 2 == 1);
         fs::write(folder.join("routes.ts"), ROUTES.replace("IS_ODD: boolean = false", &parity))?;

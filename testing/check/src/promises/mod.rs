@@ -5,6 +5,7 @@ mod barriers;
 mod causality;
 mod context;
 mod convergence;
+mod dates;
 mod durability;
 mod erasures;
 mod errands;
@@ -15,6 +16,7 @@ mod imports;
 mod jobs;
 mod merge;
 mod one_snapshot;
+mod ordered_feeds;
 mod progress;
 mod restores;
 mod sessions;
@@ -60,12 +62,14 @@ pub const PROMISES: &[Promise] = &[
     promise("late writes", errands::late_writes, "With `onlySeen`, a remove or a put overrules just what its token had seen."),
     promise("large values", merge::crowd::check, "Sets and maps of thousands of elements are as exact as small ones."),
     promise("feed", merge::feed::check, "All entries are kept, in one order that respects causes."),
+    promise("ordered feed", ordered_feeds::check, "The greatest entries are kept, whatever the order of the appends, and merges give those."),
     promise("indexes", errands::indexes, "A page of an index is what a scan of the same view gives."),
     promise("streams", features::streams, "A receiver that keeps each id's highest version comes to have each record's last state."),
     promise("jobs", jobs::check, "A job exists just if its request's writes do, sees them, and counts exactly once."),
     promise("timers", erasures::timers, "A timer's writes apply at most once in each period."),
     promise("sends", erasures::sends, "A request is sent once no caller can miss its cause, and one response counts."),
     promise("clears", erasures::clears, "A clear wipes all that it saw and nothing later, and an expiry is carried out."),
+    promise("expiry", dates::check, "A write lasts until its date, outlasts that only by renewals, and never comes back."),
     promise("retired keys", features::retired_keys, "A retired key is empty in every view that has its retirement, whatever else is written."),
     promise("live queries", watches::check, "They advance together, never go back, miss no own write or barrier, and are woken."),
     promise("imports", imports::check, "An import replaces its keys at one moment, and no later request misses it."),

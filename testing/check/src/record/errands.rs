@@ -200,6 +200,24 @@ impl Errands {
         None
     }
 
+    /// One attempt, which may still be applied once it has been given up. Any final answer but a 200 is a mishap.
+    pub async fn attempt<T: DeserializeOwned>(
+        &self,
+        function: &str,
+        arguments: serde_json::Value,
+        token: &str,
+    ) -> Option<(T, String)> {
+        let request = Request { function, arguments: &arguments.to_string(), token, ..Request::default() };
+        let Response { status, token, body } =
+            timeout(COUNT_LIFE, send(&self.home, request)).await.ok()??;
+        match (status, serde_json::from_str(&body)) {
+            (200, Ok(result)) => return Some((result, token)),
+            (429 | 500.., _) => {}
+            _ => self.recording().add(&Event::Mishap(format!("`{function}` got {status} {body}"))),
+        }
+        None
+    }
+
     /// Pauses, and says whether to go on.
     pub async fn rest(&self, milliseconds: u64) -> bool {
         sleep(Duration::from_millis(milliseconds)).await;

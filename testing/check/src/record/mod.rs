@@ -3,6 +3,7 @@
 mod browsers;
 mod caller;
 mod chats;
+mod dates;
 mod erasures;
 mod errands;
 pub mod floods;
@@ -10,6 +11,7 @@ mod generate;
 mod http;
 mod indexes;
 mod jobs;
+mod rankings;
 mod restored;
 mod retirements;
 mod room;
@@ -69,6 +71,9 @@ pub struct OtherKeys {
     /// Whether the neighbour has the functions of `app/witness/indexed.ts` and `streamed.ts`.
     #[arg(skip)]
     pub has_indexes: bool,
+    /// Whether the cluster is to be upgraded from level 1, at which expired data can come back.
+    #[arg(skip)]
+    pub is_from_level_1: bool,
     /// Where the app's routes are served.
     #[arg(skip)]
     pub host: Option<&'static str>,
@@ -162,6 +167,10 @@ impl Clients {
                 let streams =
                     keys.has_indexes.then(|| streams::Streams::open(&errands, &mut tasks, &mut rng));
                 let retirements = retirements::Retirements::open(&errands, &mut tasks, &mut rng);
+                if !keys.is_from_level_1 {
+                    dates::open(&errands, &mut tasks, &mut rng);
+                }
+                rankings::open(&errands, &mut tasks, &mut rng);
                 chats::open(&errands, &mut tasks, &mut rng);
                 turns::open(&errands, &mut tasks, &mut rng);
                 if let Some(host) = keys.host {

@@ -34,6 +34,11 @@ impl Cluster {
 
     /// Deploys other code in place of the workload's, with no executor yet.
     pub fn install(&mut self, bundle: hence_wire::message::invoke::Bundle) {
+        self.replace_code(bundle);
+        self.add_key("key", BEARER);
+    }
+
+    pub fn replace_code(&mut self, bundle: hence_wire::message::invoke::Bundle) {
         let manifest = hence_runtime::Runtime::load(APP, &Arc::new(bundle.clone()), LIMITS)
             .expect("the app loads")
             .manifest()
@@ -44,7 +49,6 @@ impl Cluster {
             manifest,
             allow_loss: Vec::new(),
         });
-        self.add_key("key", BEARER);
     }
 
     #[cfg(test)]

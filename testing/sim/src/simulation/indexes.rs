@@ -20,7 +20,6 @@ use hence_wire::message::survey::Selection;
 use serde_json::Value;
 
 use super::{LOOK_EVERY, Simulation, TO_CONVERGE, TO_REPAIR};
-use crate::cluster::Notice;
 use crate::nemesis::Nemesis;
 use crate::workload::APP;
 use crate::workload::index_users::IndexUsers;
@@ -51,11 +50,11 @@ impl Simulation {
         let length = Duration::from_secs(self.random.pick(&[4, 10, 40]));
         let mut users = IndexUsers::new(self.random.fork());
         let mut nemesis = Nemesis::harmless(self.random.fork(), &self.plan, &self.cluster, length);
-        self.serve(&mut users, Some(&mut nemesis), length)?;
+        self.serve(&mut users, Some(&mut nemesis), length).map_err(failure)?;
         self.cluster.heal();
-        self.serve(&mut users, None, Duration::from_secs(2))?;
+        self.serve(&mut users, None, Duration::from_secs(2)).map_err(failure)?;
         users.is_writing = false;
-        self.serve(&mut users, None, TO_SWEEP)?;
+        self.serve(&mut users, None, TO_SWEEP).map_err(failure)?;
         self.check_upkeep(&users).map_err(failure)?;
         Ok(Summary {
             simulated: self.now(),
@@ -86,31 +85,6 @@ impl Simulation {
                 _ => None,
             },
         )
-    }
-
-    fn serve(
-        &mut self,
-        users: &mut IndexUsers,
-        mut nemesis: Option<&mut Nemesis>,
-        span: Duration,
-    ) -> Result<(), Failure> {
-        let (end, mut next_look) = (self.now() + span, Duration::ZERO);
-        while self.now() < end {
-            match &mut nemesis {
-                Some(nemesis) => nemesis.act(&mut self.cluster),
-                None if self.now() >= next_look => {
-                    next_look = self.now() + LOOK_EVERY;
-                    self.cluster.give_missing_date();
-                    self.cluster.tend();
-                }
-                None => {}
-            }
-            users.act(self.now()).into_iter().for_each(|call| self.cluster.submit(call));
-            if let Some(Notice::Response { send, response, .. }) = self.cluster.run(LOOK_EVERY / 10) {
-                users.receive(send, response, self.now()).map_err(failure)?;
-            }
-        }
-        Ok(())
     }
 
     fn check_upkeep(&mut self, users: &IndexUsers) -> Result<(), String> {

@@ -8,7 +8,7 @@ use hence_wire::index::{FINISH_CHANGES, READ_CHANGES};
 use hence_wire::message::invoke::Outcome;
 use serde_json::{Value, json};
 
-use super::{Call, Response};
+use super::{Call, Response, Users};
 
 const WRITERS: usize = 4;
 /// A call that has no answer by then is given up, though it may yet be applied.
@@ -44,7 +44,27 @@ impl IndexUsers {
         IndexUsers { random, sessions, sends, is_writing: true, received, last_scan, answers }
     }
 
-    pub fn act(&mut self, now: Duration) -> Vec<Call> {
+    /// As the guide's receiver does.
+    fn store(&mut self, batch: &Value) {
+        let version = batch["version"].as_u64().expect("a batch has one");
+        for item in batch["items"].as_array().into_iter().flatten() {
+            let held = self.received.entry(item["id"].as_str().expect("an item has one").into()).or_default();
+            if held.0 <= version {
+                *held = (version, item.get("value").cloned());
+            }
+        }
+    }
+
+    /// The records that the stream's receiver has.
+    pub fn copy(&self) -> Value {
+        Value::from_iter(
+            self.received.iter().filter_map(|(id, (_, value))| Some((id.clone(), value.clone()?))),
+        )
+    }
+}
+
+impl Users for IndexUsers {
+    fn act(&mut self, now: Duration) -> Vec<Call> {
         let mut calls = Vec::new();
         for (number, session) in self.sessions.iter_mut().enumerate().filter(|(_, it)| it.due <= now) {
             let (function, arguments, token) = match session.batch.take() {
@@ -74,7 +94,7 @@ impl IndexUsers {
     }
 
     /// Fails if a call has thrown, or a page has differed from a scan.
-    pub fn receive(&mut self, send: usize, response: Response, now: Duration) -> Result<(), String> {
+    fn receive(&mut self, send: usize, response: Response, now: Duration) -> Result<(), String> {
         let function = self.sends[send];
         let number = self.sessions.iter().position(|it| it.send == Some(send));
         if let Some(number) = number {
@@ -100,23 +120,5 @@ impl IndexUsers {
             session.token = token;
         }
         Ok(())
-    }
-
-    /// As the guide's receiver does.
-    fn store(&mut self, batch: &Value) {
-        let version = batch["version"].as_u64().expect("a batch has one");
-        for item in batch["items"].as_array().into_iter().flatten() {
-            let held = self.received.entry(item["id"].as_str().expect("an item has one").into()).or_default();
-            if held.0 <= version {
-                *held = (version, item.get("value").cloned());
-            }
-        }
-    }
-
-    /// The records that the stream's receiver has.
-    pub fn copy(&self) -> Value {
-        Value::from_iter(
-            self.received.iter().filter_map(|(id, (_, value))| Some((id.clone(), value.clone()?))),
-        )
     }
 }

@@ -2,6 +2,7 @@
 //! gateway and executor, an impatient client sends again while its first attempt still runs, tokens
 //! change hands, and old keys are replayed by strangers.
 
+pub mod deploy_users;
 mod generate;
 pub mod index_users;
 mod probe;
@@ -67,6 +68,14 @@ pub struct Call {
 
 /// The outcome and token of a 200 or 422, or else the problem.
 pub type Response = Result<(Outcome, String), Problem>;
+
+/// The clients of a series that has an app of its own.
+pub trait Users {
+    fn act(&mut self, now: Duration) -> Vec<Call>;
+
+    /// Fails if the response breaks a promise.
+    fn receive(&mut self, send: usize, response: Response, now: Duration) -> Result<(), String>;
+}
 
 /// The most requests that a session has open at once.
 const PARALLEL: usize = 3;

@@ -483,3 +483,38 @@ fn a_receiver_that_lacks_a_last_state() {
         [["streams"]; 3]
     );
 }
+
+#[test]
+fn a_member_that_expires_early_or_late_or_comes_back() {
+    let view = |is_window: bool, now: u32, found: &[&str], log: &[&str]| {
+        let found = json!({"now": now, "found": found, "recalled": found, "log": log});
+        json!({"dated": {"id": "a", "is_window": is_window, "found": found}})
+    };
+    let (renewed, lapsed) = (["1000/a", "1150/b"], ["1000/a", "1200/b"]);
+    for right in [
+        view(false, 1300, &renewed, &renewed),
+        view(false, 1300, &lapsed[1..], &lapsed),
+        view(true, 1200, &[], &renewed),
+    ] {
+        assert_eq!(broken_by_errands([right]), NONE);
+    }
+    for wrong in [
+        view(false, 1300, &[], &renewed),
+        view(false, 1300, &lapsed, &lapsed),
+        view(true, 1200, &renewed[1..], &renewed),
+    ] {
+        assert_eq!(broken_by_errands([wrong]), ["expiry"]);
+    }
+    let returned = [view(false, 1250, &[], &renewed[..1]), view(false, 1300, &renewed, &renewed)];
+    assert_eq!(broken_by_errands(returned), ["expiry"]);
+}
+
+#[test]
+fn an_ordered_feed_that_has_dropped_a_greater_entry_and_a_merge_that_repeats_one() {
+    let found = |newest: [u8; 4], merged: &[u8]| {
+        let lane = json!({"newest": newest, "recalled": newest, "appended": [9, 1, 5, 5, 2]});
+        broken_by_errands([json!({"ranked": {"merged": merged, "lanes": [lane]}})])
+    };
+    assert_eq!(found([9, 5, 5, 2], &[9, 5, 2]), NONE);
+    assert_eq!([found([5, 5, 2, 1], &[9, 5, 2]), found([9, 5, 5, 2], &[9, 5, 5, 2])], [["ordered feed"]; 2]);
+}
