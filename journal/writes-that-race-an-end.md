@@ -25,3 +25,6 @@ So it is the race that a `put` has with a `delete`, or that two increments of a 
 | Drop the write as it is folded, if its request read the key and missed the end | Hence cannot tell whether a write holds what was read. So it would drop acknowledged writes that owe the old value nothing, such as an add after a look at a set's size, and break the third promise above. A clear would also have to leave its stamp, and so the id, on disk |
 
 It is no bug, and nothing was changed. `with_a_guard_no_call_carries_a_value_past_a_clear…` in `crates/hence/tests/end_to_end/slow_calls.rs` shows that a guard rules it out.
+
+A plain `clear` also forgets when the key's last life ended, unless its request has looked the key up. So a late write of that life, which is concurrent with the clear, may stay.
+The second promise covers that. To prevent it every clear would have to read its key, and so wait for a store.

@@ -83,3 +83,18 @@ fn an_engine_whose_top_level_gives_an_index_another_constant_refuses_its_puts() 
     assert!(answer.contains("random number of the top level"), "{answer}");
     assert!(app.host.values.is_empty());
 }
+
+#[test]
+fn a_stream_fetches_few_large_values_before_it_asks_for_a_lower_limit() {
+    let mut app = App::new(
+        "import { changes } from 'hence';
+         changes('out', registers);
+         export const put = mutation((ctx, id) => registers.put(ctx, `${id}`, 'x'.repeat(500_000)));",
+    );
+    (0..100).for_each(|id| drop(app.call("put", &id.to_string())));
+    app.host.cached = Some(Default::default());
+    let answer = app.call("$index/read", r#"{"name": "out", "shard": 0, "after": null, "limit": 100}"#);
+    assert!(answer.contains("give a lower limit"), "{answer}");
+    let fetched = app.host.cached.iter().flatten().filter(|it| it.0.kind() == Kind::Register).count();
+    assert!(fetched <= 8, "{fetched}");
+}

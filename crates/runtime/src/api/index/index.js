@@ -20,6 +20,8 @@
   const NOT_A_WRITES = 1;
   /** Of the values in a stream's batch, unless it has only one. */
   const MAX_BATCH_CHARACTERS = 3_000_000;
+  /** A batch fetches so many values at once, so that it finds them too large before they have filled a cache. */
+  const FIRST_VALUES = 8, MOST_VALUES = 128;
   /** Of a batch's members, which its reader sends back in one body. It may spell a character that is not ASCII in six bytes. */
   const MAX_MEMBERS_BYTES = 4_000_000, TOO_LARGE = "the batch is too large: give a lower limit";
   /** @type {Index[]} */
@@ -159,8 +161,8 @@
     read: async (ctx, { name, shard, after, limit }) => {
       const stream = streamOf(name, shard), { number, entries, records, shards } = stream, built = isBuilt(stream, ctx);
       const items = /** @type {string[]} */ ([]), members = /** @type {string[]} */ ([]);
-      for (let characters = 0, hasMore = true; hasMore && members.length < limit; ) {
-        const wanted = limit - members.length, found = await entries.members(ctx, String(shard), { after, limit: wanted });
+      for (let characters = 0, hasMore = true, part = FIRST_VALUES; hasMore && members.length < limit; part = Math.min(4 * part, MOST_VALUES)) {
+        const wanted = Math.min(limit - members.length, part), found = await entries.members(ctx, String(shard), { after, limit: wanted });
         /** @type {string[]} */
         const ids = within(found)[0];
         const texts = await Promise.all(ids.map((id) => textOf(ctx, number, id)));
