@@ -57,16 +57,30 @@ The least of nine calls, in ms, with debug builds on four busy cores. Each cell 
 
 Only the last differs by more than the runs do among themselves. It no longer searches what the module made.
 
+## What a package keeps, and what it is given
+
+Independent tests still got repeated ids in two ways. The app counted in an object that a listed package had made during the call and cached, such as a validator of ajv's.
+Or the package counted for it in an object that it had been given, as nunjucks does for `{{ free.pop() }}`.
+
+- **What a package makes and keeps is fixed for other code** (`engine/kept.c`). A trusted write notes the thing that it changed. When the package returns, the new objects of its own that can be reached from there are guarded.
+  Nothing in a call tells an object that will be handed out again from one that was only left behind, as json5's last result is. So the list says which packages only leave things behind.
+- **A package may fill in what it was given, but not count in it.** Its numbers and lengths must be as they were when the call ends, and an iterator may not be used. To refuse every change [broke ordinary uses](bugs/given-objects-were-refused.md).
+- **No function that a template of nunjucks calls may change anything.**
+
+| Passed over | Why |
+|---|---|
+| Run a call again on its own changes, and refuse it if its writes differ | It is exact, and needs no list. But it needs every read, callee and random number replayed, and would refuse uuid's `v7`, whose sequence is harmless |
+| Hold every trusted write to the rule for numbers | Most scratch space is a position, and zod counts a schema's uses |
+
+**A search for more.** A script made an object with each export of 78 listed packages under Node, and called each method with twelve kinds of argument. Eight packages' runs ended early.
+It found 213 calls that give a new value each time. In Hence 127 were refused, 9 gave new values, 48 threw something else, and 29 repeated. 28 of those were ajv's `CodeGen`, which is now refused, and one was arktype's.
+Each sample of the survey was also run with a write to every object in its result, to see what would newly be refused. No call failed for an object that its package had only left behind.
+
+**Cost.** In an app with a listed package, each new object notes whose code made it. Every return from a function makes one more comparison.
+With debug builds on busy cores, 300,000 objects and closures took 107, 59 and 110 ms before, and 122, 128 and 118 after. 50,000 parses by zod took 263, 140 and 275, and then 263, 297 and 254. The runs alternated.
+
 ## What is left
-The list is model-labelled, and is as sound as that reading. The names that arktype and the template compilers number are still repeated, as every plain use of those packages advances them.
-So are the counts in a few objects that those packages make for an app, such as a `Lexer` of marked's that is used again, and settings that only a minified build's nameless functions reach.
-So is the size of a cache, for an app that reaches into a package to read it.
 
-An object that a listed package makes during a call, and keeps, is not guarded. So an app could count in a property that it adds to one, such as a validator that ajv has just compiled and cached.
-To guard all that a package has kept by the time that it returns would refuse ordinary code. json5 keeps its last result in a variable, and ajv its last errors, and an app may well change either.
-Nothing in a call tells an object that will be handed out again from one that was only left behind.
-
-An object that the app gave a listed package, and does not hold, may be changed by that package's trusted code. If such code counted in it, the ids would repeat.
-The first version of this judge refused that, and [broke ordinary uses](bugs/given-objects-were-refused.md). msgpackr and cbor-x count so, and their lines bar it.
-A later independent test got repeated ids from a given function that was bound to an array, which is now refused, and from `{{ free.pop() }}` on a global of nunjucks' default environment, which is not.
-`known_issue_an_app_can_count_in_an_object_that_it_gave_a_reviewed_package` keeps the case.
+The list is model-labelled, and is as sound as that reading. The names that arktype and the template compilers number are still repeated, as every plain use of those packages advances them,
+and random names would defeat the cache of compiled code. `known_issue_the_names_that_a_reviewed_compiler_numbers_repeat` shows that.
+An app that reaches into a package can still count in its scratch space, or by the size of a cache. Of a table of over 64 entries, only the newest are looked at after each write.

@@ -54,5 +54,14 @@ about sloppy mode, `Atomics`, error types, or the order in which getters, traps 
 **Cost.** Not measured. No format or message changed.
 
 **A later count.** Of 39,375 scripts of test262, the engine fails 454, and Node 20 passes 116 of those. 47 need `Atomics.waitAsync`, and five a `SharedArrayBuffer` that grows.
-The rest are about sloppy mode, a function's `caller` and its text, syntax that should be refused, dates that are not in ISO's form, and the order of conversions and traps. They were sorted by name, and none was mended.
-`known_issue_a_date_converts_no_argument_after_one_that_is_not_a_number` shows one.
+The rest are about sloppy mode, a function's `caller` and its text, syntax that should be refused, dates that are not in ISO's form, and the order of conversions and traps.
+
+**Those that plain code could meet** were then read, and these were mended:
+
+| How it showed | The cause |
+|---|---|
+| `Date.UTC` and `new Date` converted no argument after one that was not finite | They returned at once |
+| `"may 1999 1999"` was a date | A second year of over two digits replaced the first |
+| A callback of `Object.groupBy` or `Map.groupBy` had the global object as `this`, its key was converted twice, and its error left the iterator open | Each was so written |
+
+One date of test262's still differs. `"1997-03-08T11:19:10-07"` is read as it is meant, where Node refuses it, and apps may rely on that. `known_issue_a_date_whose_offset_has_no_minutes_is_read` shows it.

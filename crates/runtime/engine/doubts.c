@@ -17,6 +17,8 @@ struct Doubt {
     /* Whose code wrote. */
     JSAtom file;
     bool is_refused;
+    /* Only the numbers in its properties must stay, and it remains guarded. */
+    bool is_of_numbers;
     struct State before;
 };
 
@@ -124,7 +126,24 @@ static void free_state(JSContext *ctx, struct State *state) {
     dbuf_free(&state->values), dbuf_free(&state->bytes);
 }
 
+struct NumberAt {
+    JSAtom key;
+    JSValue number;
+};
+
+static bool has_other_numbers(JSContext *ctx, JSObject *object, DynBuf *before) {
+    for (struct NumberAt *it = (void *)before->buf; (uint8_t *)it < before->buf + before->size; it++) {
+        JSProperty *slot;
+        JSShapeProperty *key = find_own_property(&slot, object, it->key);
+        if (key && !(key->flags & JS_PROP_TMASK) && JS_IsNumber(slot->u.value) && !JS_IsSameValue(ctx, slot->u.value, it->number))
+            return true;
+    }
+    return false;
+}
+
 static bool has_changed(JSContext *ctx, struct Doubt *doubt) {
+    if (doubt->is_of_numbers)
+        return has_other_numbers(ctx, doubt->thing, &doubt->before.bytes);
     struct State *before = &doubt->before, now = describe(ctx, doubt->kind, doubt->thing);
     bool is_same = now.values.size == before->values.size && now.bytes.size == before->bytes.size &&
                    (!now.bytes.size || !memcmp(now.bytes.buf, before->bytes.buf, now.bytes.size));
@@ -146,10 +165,37 @@ static bool is_judged_at_end(int kind, JSObject *thing) {
 static void raise_doubt(JSContext *ctx, int kind, void *thing, JSAtom file, bool is_refused) {
     struct Draft *draft = &ctx->rt->extras.draft;
     struct Doubt **latest = is_judged_at_end(kind, thing) ? &draft->lasting_doubts : &draft->doubts;
-    struct Doubt doubt = {*latest, kind, thing, JS_DupAtom(ctx, file), is_refused, describe(ctx, kind, thing)};
+    struct Doubt doubt = {*latest, kind, thing, JS_DupAtom(ctx, file), is_refused, false, describe(ctx, kind, thing)};
     *latest = copy_of(&doubt, sizeof(doubt), sizeof(doubt));
     JS_REF_COUNT(thing)++;
     set_guard(kind, thing, false);
+}
+
+/* For an object that a package may fill in, but not count in. An array's length is such a number. */
+static void doubt_numbers(JSContext *ctx, JSObject *object, JSAtom file) {
+    struct Doubt **latest = &ctx->rt->extras.draft.lasting_doubts;
+    for (struct Doubt *doubt = *latest; doubt; doubt = doubt->earlier) {
+        if (doubt->thing == object && doubt->is_of_numbers)
+            return;
+    }
+    struct Doubt doubt = {*latest, OF_PROPERTIES, object, JS_DupAtom(ctx, file), .is_of_numbers = true};
+    js_dbuf_init(ctx, &doubt.before.values), js_dbuf_init(ctx, &doubt.before.bytes);
+    copying++;
+    for (int index = 0; index < object->shape->prop_count; index++) {
+        JSShapeProperty *key = &get_shape_prop(object->shape)[index];
+        if (key->atom != JS_ATOM_NULL && !(key->flags & JS_PROP_TMASK) && JS_IsNumber(object->prop[index].u.value))
+            put_bytes(&doubt.before.bytes, &(struct NumberAt){key->atom, object->prop[index].u.value}, sizeof(struct NumberAt));
+    }
+    copying--;
+    *latest = copy_of(&doubt, sizeof(doubt), sizeof(doubt));
+    JS_REF_COUNT(object)++;
+}
+
+static void release_thing(JSContext *ctx, void *thing) {
+    if (JS_GC_TYPE(thing) == JS_GC_OBJ_TYPE_VAR_REF)
+        free_var_ref(ctx->rt, thing);
+    else
+        JS_FreeValue(ctx, JS_MKPTR(JS_TAG_OBJECT, thing));
 }
 
 static void free_doubts(JSContext *ctx, struct Doubt *latest) {
@@ -157,10 +203,7 @@ static void free_doubts(JSContext *ctx, struct Doubt *latest) {
         latest = doubt->earlier;
         free_state(ctx, &doubt->before);
         JS_FreeAtom(ctx, doubt->file);
-        if (doubt->kind == OF_VARIABLE)
-            free_var_ref(ctx->rt, doubt->thing);
-        else
-            JS_FreeValue(ctx, JS_MKPTR(JS_TAG_OBJECT, doubt->thing));
+        release_thing(ctx, doubt->thing);
     }
 }
 
@@ -171,7 +214,7 @@ static no_inline void settle_doubts(JSContext *ctx, struct Doubt **latest) {
     for (struct Doubt *doubt = all; doubt; doubt = doubt->earlier) {
         if (doubt->is_refused || has_changed(ctx, doubt))
             first_change = doubt;
-        else
+        else if (!doubt->is_of_numbers)
             set_guard(doubt->kind, doubt->thing, true);
     }
     struct Refused *refused = &ctx->rt->extras.refused;

@@ -177,3 +177,22 @@ static int then_or_close(JSContext *ctx, JSValueConst promise, JSValueConst *han
     JS_FreeValue(ctx, closer);
     return status;
 }
+
+/* The fields of a date. */
+static bool are_finite(const double fields[7]) {
+    for (int index = 0; index < 7; index++) {
+        if (!isfinite(fields[index]))
+            return false;
+    }
+    return true;
+}
+
+/* The key that a callback of `groupBy` gives an element. */
+static JSValue group_of(JSContext *ctx, JSValueConst callback, JSValueConst *arguments, JSValueConst iterator, bool is_property) {
+    JSValue key = JS_Call(ctx, callback, JS_UNDEFINED, 2, arguments);
+    if (is_property && JS_IsObject(key))
+        set_value(ctx, &key, JS_ToPropertyKey(ctx, key));
+    if (JS_IsException(key))
+        JS_IteratorClose(ctx, iterator, true);
+    return key;
+}

@@ -42,7 +42,7 @@ static uint8_t reviewed_owners(JSContext *ctx, JSStackFrame *writer) {
     for (JSStackFrame *frame = writer; frame && code_of(frame)->author.package == package; frame = authored(frame->prev_frame)) {
         struct Trust trust = trust_of(ctx, frame);
         if (trust.is_barred)
-            return 0;
+            return named;
         named |= trust.within;
         excepted = excepted << 1 | (trust.is_listed && !trust.within);
     }
@@ -73,6 +73,13 @@ static bool is_lazy_built_in(JSContext *ctx, JSStackFrame *frame) {
     return code_of(frame) && code_of(frame)->author.is_neutral && trust_of(ctx, frame).is_listed;
 }
 
+/* A package may fill in what others have made for it, as it does a grammar. It may not count in that, nor use up an iterator. */
+static bool may_change_gift(JSContext *ctx, JSStackFrame *writer, int kind, JSObject *gift) {
+    if (kind == OF_PROPERTIES && gift->class_id != JS_CLASS_REGEXP && !trust_of(ctx, writer).may_renumber)
+        doubt_numbers(ctx, gift, code_of(writer)->filename);
+    return kind != OF_INSIDE || (gift->class_id >= JS_CLASS_MAP && gift->class_id <= JS_CLASS_WEAKSET);
+}
+
 static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSContext *ctx, JSStackFrame *writer, int kind, void *thing) {
     struct Origin origin = ORIGIN(thing);
     uint8_t owner = 1 << origin.owner;
@@ -83,13 +90,17 @@ static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSCo
     bool is_loading = ctx->rt->extras.draft.is_loading;
     if (is_loading && (author.is_loader || (origin.owner == PACKAGE && is_package_setting_up(writer))))
         return STANDS;
+    if (origin.is_kept)
+        return author.package == origin.package ? STANDS : DOUBTED;
     if (author.package && author.package == origin.given_to)
         owner = 1 << origin.given_owner;
     else if (!author.package || author.package != origin.package)
         return DOUBTED;
     if (is_loading && trust.in_loads & owner)
         return STANDS;
-    bool stands = (reviewed_owners(ctx, writer) | (kind == OF_VARIABLE ? 0 : trust.with_objects)) & owner;
+    bool stands = (reviewed_owners(ctx, writer) | (kind == OF_VARIABLE || js_class_has_bytecode(((JSObject *)thing)->class_id) ? 0 : trust.with_objects)) & owner;
+    if (stands && author.package != origin.package)
+        stands = may_change_gift(ctx, writer, kind, thing);
     if (kind != OF_VARIABLE || (stands && !trust.bars_variables))
         return stands ? STANDS : DOUBTED;
     struct Trust by_name = trust_with_variable(ctx, writer, thing);
@@ -109,6 +120,8 @@ static void judge(JSContext *ctx, int kind, void *thing) {
     enum Verdict verdict = verdict_on(ctx, writer, kind, thing);
     if (verdict >= DOUBTED)
         return raise_doubt(ctx, kind, thing, writer ? code_of(writer)->filename : JS_ATOM_empty_string, verdict == REFUSED);
+    if (writer && kind != OF_BYTES && !is_loading)
+        note_keeping(ctx, writer, thing);
     bool is_free = kind == OF_BYTES || verdict == STANDS_FOR_ALL || (kind == OF_VARIABLE && writer && !trust_of(ctx, writer).depends_on_callers);
     if (is_free && !is_loading)
         set_guard(kind, thing, false);

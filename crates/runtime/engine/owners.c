@@ -37,6 +37,7 @@ static JSValue REPLACES(js_create_function)(JSContext *ctx, JSFunctionDef *defin
     if (!definition->parent)
         ctx->rt->extras.compiling = author_of_file(ctx, definition->filename);
     struct Author author = ctx->rt->extras.compiling;
+    ctx->rt->extras.has_reviewed_code |= author.package > 1;
     author.begins_load = author.is_loader || (!definition->parent && definition->module);
     author.assigned_name = author.package > 1 ? JS_DupAtom(ctx, definition->assigned_name) : JS_ATOM_NULL;
     JSValue code = stock_js_create_function(ctx, definition);
@@ -85,7 +86,10 @@ static INLINE bool is_setting_up(JSRuntime *rt) {
 
 static INLINE void note_object(JSContext *ctx, JSObject *object) {
     if (is_setting_up(ctx->rt))
-        note_origin(ctx->rt, object, object->shape->proto);
+        return note_origin(ctx->rt, object, object->shape->proto);
+    JSStackFrame *frame = ctx->rt->extras.has_reviewed_code ? authored(ctx->rt->current_stack_frame) : NULL;
+    if (frame && code_of(frame)->author.package > 1)
+        object->origin.package = code_of(frame)->author.package;
 }
 
 static INLINE void note_variable(JSContext *ctx, JSVarRef *variable) {

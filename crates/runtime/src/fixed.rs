@@ -46,18 +46,24 @@ pub struct Trust {
     pub by_default: Owners,
     /// If it is listed, what it and the functions of its package that it calls may change.
     pub within: Owners,
-    /// Objects, as against variables.
+    /// Objects, as against variables and functions.
     pub with_objects: Owners,
     /// While a call loads a module, which may set the package up.
     pub in_loads: Owners,
     /// Whether the list has its name.
     pub is_listed: bool,
-    /// Whether nothing may be changed within it, whoever has called it.
+    /// Whether nothing may be changed within it, whoever has called it, but by a listed function that it calls.
     pub is_barred: bool,
     /// Whether the list has the name of any function of its package.
     pub depends_on_callers: bool,
     /// Whether the list has a variable that it may not write.
     pub bars_variables: bool,
+    /// Whether what is stored within it will be handed out again.
+    pub keeps: bool,
+    /// Whether that is so of any function of its file.
+    pub may_keep: bool,
+    /// Whether it may change the numbers in an object that it was given.
+    pub may_renumber: bool,
 }
 
 /// Their state is a counter or a seeded generator.

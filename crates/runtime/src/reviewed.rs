@@ -23,7 +23,7 @@ impl Line {
     }
 
     fn names_functions(&self) -> bool {
-        self.words.iter().any(|word| !word.starts_with(['*', '=', '+', '!']))
+        self.words.iter().any(|word| !word.starts_with(['*', '=', '+', '!', '^']))
     }
 }
 
@@ -82,6 +82,9 @@ pub fn trust(file: &str, function: &str) -> Trust {
         trust.in_loads |= owners_if(!makes_ids(package_of(line.path)));
         trust.is_barred |= line.has("--", function);
         trust.bars_variables |= line.words.iter().any(|word| word.starts_with('!'));
+        trust.keeps |= !line.has("+", "leaves") || line.has("^", function);
+        trust.may_keep |= !line.has("+", "leaves") || line.words.iter().any(|word| word.starts_with('^'));
+        trust.may_renumber |= line.has("+", "numbers");
         trust.is_listed |= line.has("", function) || line.has("-", function);
     }
     trust.depends_on_callers = lines_of_package(file).any(Line::names_functions);

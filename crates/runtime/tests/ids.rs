@@ -252,19 +252,61 @@ fn a_reviewed_packages_settings_are_fixed_once_the_app_has_set_it_up() {
 }
 
 #[test]
-#[should_panic(expected = "it.n++: 0")]
-fn known_issue_an_app_can_count_in_an_object_that_a_reviewed_package_makes_on_first_use() {
-    let package = "let made; export const shared = () => made ??= { n: 0 }";
-    let top_level = "import { shared } from 'node_modules/zod/a.js'";
-    let body = "const it = shared(); return it.n++";
-    assert_refused(&answer("node_modules/zod/a.js", package, top_level, body), body);
+fn what_a_reviewed_package_makes_in_a_call_and_keeps_is_fixed_for_other_code() {
+    let package = "let made; const all = new Map(), table = {}, lazy = { later() { return this.it ??= [] } };
+        export const shared = () => made ??= { n: 0, inner: [] }, use = () => (shared().inner[0] ??= { n: 0 }, ++made.n),
+          cached = (key) => (all.has(key) || all.set(key, () => key), all.get(key)), fresh = () => (shared(), { n: 0 }),
+          listed = (key) => table[key] ??= new Set(), later = () => lazy.later(), compile = shared, hold = (it) => { made = { it } }";
+    let call = |file: &str, body| {
+        let top_level =
+            format!("import {{ shared, use, cached, fresh, listed, later, compile, hold }} from '{file}'");
+        answer(file, package, &top_level, body)
+    };
+    for body in [
+        "shared().n++",
+        "shared().inner.push(1)",
+        "use(); shared().inner[0].n++",
+        "const it = cached('a'); await 0; it.n = (it.n ?? 0) + 1",
+        "for (let n = 0; n < 500; n++) cached(n), listed('a' + n); listed('last').add({})",
+        "later().push(1)",
+    ] {
+        assert_refused(&call("node_modules/zod/a.js", body), body);
+    }
+    for body in ["use(); use()", "fresh().n++", "const own = { n: 0 }; hold(own); own.n++", "shared().n = 0"]
+    {
+        assert_eq!(call("node_modules/zod/a.js", body), "null", "{body}");
+    }
+    assert_eq!(
+        call("node_modules/json5/a.js", "shared().n++"),
+        "null",
+        "a parser only leaves its result behind"
+    );
 }
 
 #[test]
-#[should_panic(expected = "bump(): 1")]
-fn known_issue_an_app_can_count_in_an_object_that_it_gave_a_reviewed_package() {
-    let package = "let kept; export const keep = (it) => { kept = it }, bump = () => ++kept.n";
-    let file = "node_modules/moment/a.js";
-    let top_level = format!("import {{ keep, bump }} from '{file}'; keep({{ n: 0 }})");
-    assert_refused(&answer(file, package, &top_level, "return bump()"), "bump()");
+fn a_reviewed_package_may_fill_in_what_it_was_given_but_not_count_in_it() {
+    let package = "let kept; export const keep = (it) => { kept = it }, bump = () => ++kept.n, call = (name) => kept[name](),
+        fill = () => { kept.n++; kept.compiled ??= 1; kept.errors = null; kept.n-- }";
+    let files = [("node_modules/moment/a.js", package)];
+    let call = |given, body| {
+        let set_up = format!("import {{ keep, bump, call, fill }} from '{}'; keep({given})", files[0].0);
+        early_and_late(&files, &set_up, body)
+    };
+    for (given, body) in
+        [("{ n: 0 }", "bump()"), ("[1, 2]", "call('pop')"), ("[1, 2].values()", "call('next')")]
+    {
+        call(given, body).iter().for_each(|answer| assert_refused(answer, body));
+    }
+    assert_eq!(call("{ n: 0 }", "fill()"), ["null"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "name(): ")]
+fn known_issue_the_names_that_a_reviewed_compiler_numbers_repeat() {
+    let (file, package) =
+        ("node_modules/arktype/a.js", "let count = 0; export const name = () => `type${++count}`");
+    assert_refused(
+        &answer(file, package, &format!("import {{ name }} from '{file}'"), "return name()"),
+        "name()",
+    );
 }

@@ -372,9 +372,25 @@ fn what_only_v8_allows_throws() {
 }
 
 #[test]
+fn a_date_converts_all_its_arguments_and_has_one_year() {
+    let code = "let n = 0; const it = { valueOf: () => ++n };
+        return [Date.UTC(NaN, it), +new Date(1, Infinity, it), n, Date.UTC(99, 1), Date.parse('may 1999 1999')]";
+    assert_eq!(evaluate(code), "[null,null,2,917827200000,null]");
+}
+
+#[test]
+fn group_by_converts_a_key_once_gives_no_this_and_closes_its_iterator() {
+    let code = "const seen = [], key = { toString: () => seen.push('key') };
+        const all = function* () { try { yield 1 } finally { seen.push('closed') } };
+        Object.groupBy([1], () => key);
+        for (const type of [Object, Map]) try { type.groupBy(all(), function () { throw typeof this }) } catch (it) { seen.push(it) }
+        return seen.join()";
+    assert_eq!(evaluate(code), r#""key,closed,undefined,closed,undefined""#);
+}
+
+#[test]
 #[should_panic(expected = "differs from Node")]
-fn known_issue_a_date_converts_no_argument_after_one_that_is_not_a_number() {
-    let code =
-        "export const main = query(() => { let n = 0; Date.UTC(NaN, { valueOf: () => ++n }); return n })";
-    assert_eq!(App::new(code).call("main", "{}"), "1", "it differs from Node");
+fn known_issue_a_date_whose_offset_has_no_minutes_is_read() {
+    let code = "export const main = query(() => Date.parse('1997-03-08T11:19:10-07'))";
+    assert_eq!(App::new(code).call("main", "{}"), "null", "it differs from Node");
 }
