@@ -7,6 +7,7 @@
 **The cause.** Only a deploy made an app, and it made it running.
 
 **The fix.** `hence scale APP --max 0` makes an unknown app, with empty code, and says so. Real code keeps every reader of the map, those of the release before too, free of a special case. A rollback does not go back to it.
+An independent test of this fix ran it beside the first deploy, which the empty code then replaced in 3 of 40 rounds. So controllers now take empty code only for an app that they lack: `blank_code_makes_an_app_and_replaces_none`. Those of 424dc34a do not know that rule.
 While writing the steps down as one page, another gap showed: calls that were running as the old app was stopped could be acknowledged after the export's snapshot. The export of a stopped app now waits for its executors to end, for up to a request's limit.
 
 **The test.** `an_app_whose_timer_schedules_jobs_is_moved_by_the_manuals_commands` runs the page's commands in a shell. `the_export_of_a_stopped_app_waits_for_its_last_calls`.

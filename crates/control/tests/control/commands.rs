@@ -317,6 +317,14 @@ fn an_overtaken_deploy_goes_on_only_once_its_command_has_confirmed_it_after_the_
     assert!(send(&mut cluster, again).is_err());
 }
 
+#[test]
+fn blank_code_makes_an_app_and_replaces_none() {
+    let mut cluster = Cluster::start();
+    let mut code_after = |code| cluster.edit(0, deploy(code, Manifest::default())).unwrap().apps["app"].code;
+    let (blank, real) = (code_after(""), code_after("one"));
+    assert!(blank != real && code_after("") == real);
+}
+
 /// Holds its first swap up for a minute, as if the controller had frozen just after drafting it.
 struct SlowToSwap {
     registry: Box<dyn Registry>,

@@ -200,15 +200,7 @@ impl Scale {
         let idle = idle_s.map(|seconds| Duration::from_secs(seconds.into()));
         let before = cluster.status()?.map.apps.get(app.as_str()).map(|it| it.scale);
         if before.is_none() && max == Some(0) && min.is_none_or(|min| min == 0) {
-            ensure!(
-                is_an_apps_name(&app),
-                "there is no app {app:?}, and a name is letters and digits joined by - or _"
-            );
-            let empty = (Bundle::of(""), Manifest::default());
-            deploy(cluster, &app, empty, Purpose::Serving { allow_loss: Vec::new() })?;
-            eprintln!(
-                "There was no app {app}. It now exists with no functions, and stays stopped when you deploy it"
-            );
+            make_blank(cluster, &app)?;
         }
         let was_stopped = before.is_some_and(|it| it.max == 0);
         let map = cluster.edit(Edit::Scale { app: app.as_str().into(), min, max, idle })?;
@@ -219,6 +211,24 @@ impl Scale {
         }
         Ok(())
     }
+}
+
+/// Makes an app that has no code, unless a deploy has made it meanwhile.
+fn make_blank(cluster: &Cluster, app: &str) -> Result<()> {
+    ensure!(
+        is_an_apps_name(app),
+        "there is no app {app:?}, and a name is letters and digits joined by - or _"
+    );
+    let namespace = cluster.controllers_map()?.deletions.namespace_for(app);
+    let manifest = Manifest { namespace, ..Manifest::default() };
+    let bundle = Arc::new(Bundle { manifest: Some(manifest.clone()), ..Bundle::of("") });
+    let map = cluster.edit(Edit::Deploy { app: app.into(), bundle, manifest, allow_loss: Vec::new() })?;
+    if app_named(&map, app)?.manifest.functions.is_empty() {
+        eprintln!(
+            "There was no app {app}. It now exists with no functions, and stays stopped when you deploy it"
+        );
+    }
+    Ok(())
 }
 
 /// Shows the cluster's settings, after changing those that are given
