@@ -6,8 +6,8 @@
 //
 // What is right: that read is answered within 15 s of the command's return, as when the keys have no dates (CONTROL=1).
 //
-// Cause: gateways start no call of an app until `Conversion::run` (crates/hence/src/commands/old_expiries.rs) has ended. That is one thread, which saves a
-// thousand keys at a time, each record after the last. It needs OLD, the program of 6e8331e6.
+// Cause: gateways start no call of an app until `Conversion::run` (crates/hence/src/commands/old_expiries.rs) has ended. The stores must take in
+// a date for each key first. It needs OLD, the program of 6e8331e6.
 import { CONTROL, Cluster, HENCE, OLD, end, say } from "./lib/clusters.mjs";
 
 if (!OLD) end(2, "OLD must name the program of 6e8331e6");
