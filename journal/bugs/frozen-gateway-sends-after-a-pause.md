@@ -23,7 +23,7 @@ and the gateway looks at its map and its lease again. A pause returns without a 
 
 The test is `a_step_that_reaches_its_executor_long_after_a_pause…`. The cost is one comparison for each step. A step that has really been half a second on its way waits a heartbeat more.
 
-A step is still taken if the executor's cache is that far behind too, or if the lease was already half over. That cannot be told from a job which reached a slow executor before the pause, and those are allowed to finish.
+A step of over 64 KiB is not checked, as to send it again would only make a slow link slower. A step is also taken if the executor's cache is that far behind too, or if the lease was already half over. That cannot be told from a job which reached a slow executor before the pause, and those are allowed to finish.
 
 ## Why a send's gap cannot be closed
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use hence_jobs::outgoing::MAX_BODY_BYTES;
 use hence_wire::Moment;
 
-const FIRST_LIMIT: usize = 16;
-const LEAST_LIMIT: usize = 2;
+const FIRST_LIMIT: usize = 4;
+const LEAST_LIMIT: usize = 1;
 /// That is a tenth of what a claim leaves for it.
 const PROMPT: Duration = Duration::from_secs(2);
 
