@@ -111,6 +111,11 @@ pub fn overlap(one: &str, other: &str) -> bool {
         }
 }
 
+/// A route without the names of its parameters. Routes of one shape match the same requests.
+pub fn shape(function: &str) -> impl Iterator<Item = &str> {
+    function.split('/').map(|segment| if segment.starts_with([':', '*']) { &segment[..1] } else { segment })
+}
+
 /// The names that a pattern gives to parts of a path.
 pub fn parameters(pattern: &str) -> impl Iterator<Item = &str> {
     pattern.split('/').filter_map(|segment| segment.strip_prefix([':', '*']))

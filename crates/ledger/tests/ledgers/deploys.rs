@@ -80,8 +80,13 @@ fn attempt_of(script: &mut Script, key: u8, app: &str, name: &str, guard: Option
 fn rule_671_a_route_that_has_gone_does_not_cross_the_guard_of_one_that_has_its_paths() {
     let mut script = Script::new(3, Tuning::default());
     let guarded = Function { mutation: true, guard: Some("id".into()), ..Function::default() };
-    let functions =
-        [("POST /add/:id".into(), guarded), ("POST /free/:id".into(), Function::default())].into();
+    let functions = [
+        ("POST /add/:id".into(), guarded.clone()),
+        ("POST /free/:id".into(), Function::default()),
+        ("DELETE /*rest".into(), guarded),
+        ("DELETE /free/:id".into(), Function::default()),
+    ]
+    .into();
     let deploy =
         Deploy { code: CodeId(2), code_bytes: 0, manifest: Manifest { functions, ..Manifest::default() } };
     let app = App::new(deploy, Scale { min: 0, max: 1, idle: seconds(1) });
@@ -98,6 +103,8 @@ fn rule_671_a_route_that_has_gone_does_not_cross_the_guard_of_one_that_has_its_p
         ("PUT /add/:who", None, false),
         ("POST /add/:who/more", None, false),
         ("POST /add", None, false),
+        ("DELETE /free/:who", None, false),
+        ("DELETE /add/:who", None, true),
     ];
     for (key, (name, guard, is_refused)) in (1..).zip(routes) {
         let attempt = attempt_of(&mut script, key, "app", name, guard);

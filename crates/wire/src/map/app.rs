@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::auth::{Access, Auth, Origins, Secrets};
 use crate::level::Since;
+use crate::route;
 
 /// A hash of a bundle of code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -180,11 +181,14 @@ impl Manifest {
 
     /// Whether this code may give another guard to the requests of a function of other code, which has that name and guard.
     pub fn guards_otherwise(&self, name: &str, guard: &Option<Text>) -> bool {
-        match self.functions.get(name) {
-            Some(same) => same.guard != *guard,
-            None => (self.functions.iter()).any(|(route, it)| {
-                (it.guard.is_some() || guard.is_some()) && crate::route::overlap(name, route)
-            }),
+        if let Some(same) = self.functions.get(name) {
+            return same.guard != *guard;
+        }
+        let is_guarded = |heir: &Function| heir.guard.is_some() || guard.is_some();
+        let heirs = self.functions.iter().filter(|(other, _)| route::overlap(name, other));
+        match heirs.clone().find(|(other, _)| route::shape(other).eq(route::shape(name))) {
+            Some((_, renamed)) => is_guarded(renamed),
+            None => heirs.into_iter().any(|(_, heir)| is_guarded(heir)),
         }
     }
 
