@@ -30,11 +30,16 @@ const MEMORY: Duration = Duration::from_secs(10);
 const BACKOFF: f64 = 3.0;
 /// In a larger group than this, it takes more ejections to do so.
 const SMALL_GROUP: usize = 8;
+/// In a larger group than this, no one peer moves the median, and on crowded hosts all may be in debt. So it is found only this often.
+const LARGE_GROUP: usize = 32;
+const SURVEY_EVERY: Duration = Duration::from_millis(250);
 
 /// What one node has seen of the speed of a group of peers.
 pub struct Outliers<K> {
     peers: BTreeMap<K, Record>,
     backs_off_until: Moment,
+    /// The median debt, and when it was found.
+    survey: Option<(Duration, Moment)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,7 +57,7 @@ impl Record {
 
 impl<K> Default for Outliers<K> {
     fn default() -> Outliers<K> {
-        Outliers { peers: BTreeMap::new(), backs_off_until: Moment(0) }
+        Outliers { peers: BTreeMap::new(), backs_off_until: Moment(0), survey: None }
     }
 }
 
@@ -83,13 +88,25 @@ impl<K: Copy + Ord> Outliers<K> {
         self.peers.retain(|&peer, _| is_in_group(peer));
     }
 
-    fn judge(&mut self, peer: K, debt: Duration, now: Moment) -> bool {
+    /// The median debt of a peer's fellows, if it has any.
+    fn usual_debt(&mut self, peer: K, now: Moment) -> Option<Duration> {
+        if let Some((usual, found)) = self.survey
+            && self.peers.len() > LARGE_GROUP
+            && now < found + SURVEY_EVERY
+        {
+            return Some(usual);
+        }
         self.peers.retain(|_, record| now.since(record.measured) < EJECTION);
         let fellows = self.peers.iter().filter(|(other, _)| **other != peer);
         let mut debts = Vec::from_iter(fellows.map(|(_, record)| record.debt_at(now)));
         debts.sort_unstable();
-        let Some(&usual) = debts.get(debts.len() / 2) else { return false };
+        let usual = *debts.get(debts.len() / 2)?;
+        self.survey = Some((usual, now));
+        Some(usual)
+    }
 
+    fn judge(&mut self, peer: K, debt: Duration, now: Moment) -> bool {
+        let Some(usual) = self.usual_debt(peer, now) else { return false };
         let is_new = !self.is_slow(peer, now);
         let steps = if is_new { self.backs_off_until.since(now).div_duration_f64(EJECTION) } else { 0.0 };
         if debt <= WORTH_A_MOVE.mul_f64(BACKOFF.powf(steps)) + 2 * usual {
@@ -119,6 +136,21 @@ impl<K: Copy + Ord> Outliers<K> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn thousands_that_are_all_in_debt_are_surveyed_four_times_a_second_and_the_worst_is_still_found() {
+        let (mut outliers, mut surveys) = (Outliers::default(), std::collections::BTreeSet::new());
+        for report in 1..=60_000 {
+            let (peer, now) = (report % 3000, Moment(report * 1_000_000 / 3000));
+            outliers.add_delay(peer, Duration::from_millis(150), now);
+            if report % 750 == 0 {
+                outliers.add_delay(3000, MAX_DELAY, now);
+            }
+            surveys.extend(outliers.survey.map(|(_, found)| found));
+        }
+        assert!((40..=80).contains(&surveys.len()), "{}", surveys.len());
+        assert_eq!(Vec::from_iter((0..=3000).filter(|&it| outliers.is_slow(it, Moment(20_000_000)))), [3000]);
+    }
 
     /// Gives three peers a task every 10 ms or so for five minutes, which takes them so many ms by the time and by who is
     /// out. Returns each ejection's time in ms, and its peer.
