@@ -52,6 +52,21 @@ On real processes, a program at real-time priority took 40% of each of six cores
 
 **Wrong guess:** that refusals had become dearer than answers. A gateway's time for a request hardly changes with its answer, since most of it is TCP. Cost for each *answered* request rises only because the refused ones are charged to it.
 
+## More margin
+
+With seeds 1 to 10 the overload's test failed three times: twice by serving under 85%, and once by refusing afterwards. Executors idled, as windows were cut for the piles that stalls leave. Each row is of the nearer distance.
+
+| | Seeds | Served, mean and least | p99, ms | Seeds with refusals afterwards |
+|---|---|--:|--:|--:|
+| A queue stands after 300 ms, and an excuse fades by 1/16 in a round | 1 to 10 | 88%, 81% | 245 | 2 |
+| It stands after 450 ms | 1 to 10 | 91%, 88% | 270 | 0 |
+| It fades by 1/32 | 1 to 10 | 90%, 85% | 256 | 0 |
+| A shedding queue holds more, by what is excused | 1 to 10 | 91%, 88% | 267 | 1 |
+| **It stands after 450 ms, and fades by 1/32** | 11 to 30 | 94%, 89% | 266 | 0 |
+| 400 ms, 1/24, and the longer queue | 11 to 30 | 98%, 94% | 314 | 0 |
+
+The last serves most, but adds a rule and 50 ms to the overload's p99.
+
 ## With storage that stutters too
 
 The scenario was run once more with a quarter of its calls writes, some cold pages, and the storage machines stalling in the same way. Nothing was refused at 70%. The overload's p99 was 309 and 450 ms, at the two distances, and 5 and 0 calls of 15,560 were refused after it.

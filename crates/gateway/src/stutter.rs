@@ -15,11 +15,12 @@ use crate::window::TARGET;
 
 /// A shorter wait is none, and a shorter time between answers is no pause.
 const BRIEF: Duration = Duration::from_millis(4);
-/// A queue stands once no call has got straight through for this long.
-const STANDING: Duration = Duration::from_millis(300);
+/// A queue stands once no call has got straight through for this long. The calls that pile up in a few stalls take most of
+/// that to clear, and a window that is cut for them leaves its executor idle. See journal/stutter.md.
+const STANDING: Duration = Duration::from_millis(450);
 const MAX_EXCUSED: Duration = Duration::from_millis(100);
 /// What is excused loses one part in this many with each round.
-const FADING: u32 = 16;
+const FADING: u32 = 32;
 
 /// An executor's time since a call last got straight through it.
 struct Spell {
