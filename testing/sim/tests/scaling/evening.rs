@@ -20,6 +20,8 @@ use super::{Answers, Clients, Fleet, SMALL, Setup, TIERS, Timed, with_stack};
 /// 2,700 in a minute.
 const BETWEEN_JOINS: Duration = Duration::from_millis(22);
 const SECOND: Duration = Duration::from_secs(1);
+/// The most processes that a gateway may talk to in one part of the evening.
+const MAX_PEERS: usize = 50;
 
 /// Stands for SIGTERM, and for the process's exit.
 #[derive(Clone, Default)]
@@ -105,6 +107,15 @@ impl Evening {
         self.fleet.run_until("its leases", |fleet| {
             self.serving.iter().all(|guest| fleet.world.drive(guest.gateway, is_ready) == Some(true))
         });
+    }
+
+    fn grow_to(&mut self, machines: usize) {
+        while self.serving.len() < machines {
+            self.join();
+            self.run_for(BETWEEN_JOINS);
+        }
+        self.wait_until_all_serve();
+        self.run_for(SECOND);
     }
 
     /// Cuts a machine's power every 2 s, and starts another.
@@ -219,14 +230,7 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
     let mut evening = begin_an_evening(few, storage, leasing, gateway_load);
     let rest = |evening: &mut Evening| evening.run_for(4 * SECOND);
     let before = evening.measure("At rest", rest);
-    let growth = evening.measure("Growing", |evening| {
-        for _ in few..peak {
-            evening.join();
-            evening.run_for(BETWEEN_JOINS);
-        }
-        evening.wait_until_all_serve();
-        evening.run_for(SECOND);
-    });
+    let growth = evening.measure("Growing", |evening| evening.grow_to(peak));
     let full = evening.measure("At rest", rest);
     let deaths = evening.measure("A machine dies every 2 s", |evening| evening.lose_machines(5));
     let one_stalls = evening.measure("A controller stalls for 1 s", |evening| evening.stall(1, SECOND));
@@ -254,7 +258,7 @@ fn pass_an_evening(few: usize, peak: usize, storage: [usize; 3], leasing: Leasin
     assert_eq!(long_stall.failed, 0, "calls wait out a short lapse");
     for part in [&before, &growth, &full, &deaths, &one_stalls, &most_stall, &slow_relays, &shrink, &after] {
         assert_eq!((part.lapses, part.failed), (0, 0), "{part:?}");
-        assert!(part.gateway_peers <= 50, "{part:?}");
+        assert!(part.gateway_peers <= MAX_PEERS, "{part:?}");
         assert!(part.controller_packets <= TIERS[0].budget.packets, "{part:?}");
     }
     assert!(
@@ -360,6 +364,18 @@ fn frequent_barriers_make_no_call_wait_for_a_cache_that_is_a_little_late() {
             assert!(late.barriers_p99 <= Duration::from_millis(500), "{late:?}");
         });
     }
+}
+
+/// Those that it probes, and that probe it, are its neighbours by id, and each newcomer may come between them.
+#[test]
+#[should_panic(expected = "a gateway has talked to too many")]
+fn known_issue_a_gateway_talks_to_too_many_others_while_a_fleet_grows_tenfold() {
+    let growth = with_stack(|| {
+        let mut evening = begin_an_evening(30, [12, 12, 36], Leasing::Auto, crate::BUSY);
+        evening.measure("Growing", |evening| evening.grow_to(300))
+    });
+    assert_eq!((growth.lapses, growth.failed), (0, 0), "{growth:?}");
+    assert!(growth.gateway_peers <= MAX_PEERS, "a gateway has talked to too many: {growth:?}");
 }
 
 #[test]
