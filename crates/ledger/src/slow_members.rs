@@ -65,11 +65,13 @@ pub fn forget_former_members(cx: &mut Context) {
 pub struct BatchTimes {
     sent: Moment,
     took: Vec<(NodeId, Duration)>,
+    /// The two longest, with no allowance for distance.
+    longest: [Duration; 2],
 }
 
 impl BatchTimes {
     pub fn new(sent: Moment) -> BatchTimes {
-        BatchTimes { sent, took: Vec::new() }
+        BatchTimes { sent, took: Vec::new(), longest: Default::default() }
     }
 
     /// Notes that a member has synced the batch, with its `health` now and `before`.
@@ -84,7 +86,15 @@ impl BatchTimes {
         let took = now.since(self.sent);
         let distance = cx.speeds.distances.entry(node).or_insert(took);
         *distance = took.saturating_sub(health.sync_timeout).min(*distance);
+        let ([slowest, next], whole) = (self.longest, took.saturating_sub(unheard).max(late));
+        self.longest = [slowest.max(whole), next.max(slowest.min(whole))];
         self.took.push((node, took.saturating_sub(unheard + *distance).max(late)));
+    }
+
+    /// How much longer the slowest member took than the next, unless it was in time.
+    pub fn delay(&self) -> Duration {
+        let [slowest, next] = self.longest;
+        if slowest < IN_TIME { Duration::ZERO } else { slowest - next }
     }
 
     /// Compares each member with the others' disks, once all have synced the batch.

@@ -26,6 +26,8 @@ pub struct Tuning {
     pub linger: Duration,
     /// With this many writes a second a ledger is **loaded**: two such leaders may fill one machine's network, and its copy is large.
     pub loaded_writes: u32,
+    /// A copy of more pieces than this takes too long for writes to put up with a slow member meanwhile.
+    pub short_copy_pieces: usize,
     /// Ledgers from this one up are anchored. Fewer may be listed than tokens have room for, but never more.
     pub listed_ledgers: LedgerId,
 }
@@ -43,6 +45,7 @@ impl Default for Tuning {
             calm: Duration::from_secs(2),
             linger: Duration::from_secs(20),
             loaded_writes: 4000,
+            short_copy_pieces: 128,
             listed_ledgers: LISTED_LEDGERS,
         }
     }
@@ -63,6 +66,7 @@ impl Tuning {
             calm: Duration::from_millis(500 << pick(7)),
             linger: Duration::from_millis(500 << pick(8)),
             loaded_writes: 1 << (4 * pick(9)),
+            short_copy_pieces: 2 << (2 * pick(11)),
             listed_ledgers: if pick(10) == 0 { 1 } else { LISTED_LEDGERS },
         }
     }

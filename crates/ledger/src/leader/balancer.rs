@@ -2,8 +2,9 @@
 //! nodes. This decides on a move, and `handover` makes it.
 //!
 //! First the newcomer serves as a **learner**: it copies the
-//! history, and so shows that it can be reached and can sync. There are three copies throughout, unless a
-//! member is short of room.
+//! history, and so shows that it can be reached and can sync. The members have three whole copies throughout, unless
+//! one is short of room, or is so slow that writes cannot wait for a long copy. The newcomer then finishes its copy as a
+//! member, as after a failover, and the node that was left keeps its own until then.
 //!
 //! A leader that lacks receipts can judge nothing until it has copied them all. So it hands over to any node that
 //! has them, such as a former member that is back. Such a **holder** also takes the place of any other member
@@ -36,6 +37,8 @@ const IDLE: u32 = 2;
 const LOOK: Duration = Duration::from_millis(100);
 /// How long a node that failed as a learner is passed over.
 const SHUN: Duration = Duration::from_secs(5);
+/// How much delay in all a slow member may cause while its successor makes a long copy.
+const MAX_DELAY: Duration = Duration::from_millis(500);
 
 pub struct Balancer {
     pub is_loaded: bool,
@@ -59,6 +62,8 @@ struct Learner {
     standing: Option<Standing>,
     /// It was chosen for the copy that it already has.
     is_holder: bool,
+    /// For how long the slowest member has held up commits since it was chosen.
+    delay: Duration,
 }
 
 impl Balancer {
@@ -83,6 +88,11 @@ impl Balancer {
         {
             self.holder = Some(standing);
         }
+    }
+
+    /// Notes how long one member has held up a commit.
+    pub fn held_up(&mut self, delay: Duration) {
+        self.learner.iter_mut().for_each(|learner| learner.delay += delay);
     }
 
     /// The members to move to, if it is time to.
@@ -180,7 +190,7 @@ impl Balancer {
         }
 
         let learner = self.learner.as_mut()?;
-        let Learner { node, history, goal, told, heard, standing, .. } = *learner;
+        let Learner { node, history, goal, told, heard, standing, delay, .. } = *learner;
         // A newcomer's speed always counts, or a ledger could go back to the disk that it has just left.
         let measured = health.iter().map(|(&node, &health)| (node, health));
         let is_slow = |it: Standing| unfit(measured.chain([(node, it.health)])).contains(&node);
@@ -218,9 +228,11 @@ impl Balancer {
         }
         // A full member refuses writes, where a slow one only delays them. But a newcomer that must lead needs its copy.
         let is_full = health.values().any(|health| health.room != Room::Ample);
+        let is_too_slow =
+            calm && urgent && delay > MAX_DELAY && !learner.lags() && replica.is_long_to_copy(cx);
         let must_lead = members[1..].iter().all(|it| health[it].is_cut_off)
             && (slow.contains(&members[0]) || must_leave(&&members[0]));
-        if may_act && standing.is_some_and(|it| (is_full && !must_lead) || caught_up(it)) {
+        if may_act && standing.is_some_and(|it| ((is_full || is_too_slow) && !must_lead) || caught_up(it)) {
             // Other ledgers may have moved meanwhile, and perhaps to the same node.
             self.learner = None;
             return placement::improve(cx.map, cx.ledger, members, aims, |other| other == node);
@@ -271,6 +283,7 @@ impl Learner {
             heard: cx.now(),
             standing: None,
             is_holder: false,
+            delay: Duration::ZERO,
         }
     }
 }

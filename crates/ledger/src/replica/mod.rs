@@ -267,6 +267,12 @@ impl Replica {
         self.log.bytes() + tables.sum::<u64>()
     }
 
+    /// Whether another node would need long to copy it.
+    pub fn is_long_to_copy(&self, cx: &Context) -> bool {
+        let pieces = self.receipts.tables().count() + self.log.bytes() as usize / cx.tuning.batch_bytes;
+        pieces > cx.tuning.short_copy_pieces
+    }
+
     pub fn has_all_receipts(&mut self) -> bool {
         self.receipts.gap(self.log.marks.horizon.forgotten).is_none()
     }

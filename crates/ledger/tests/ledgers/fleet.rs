@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use hence_causal::{LedgerId, View};
 use hence_ledger::Tuning;
-use hence_simnet::Random;
+use hence_simnet::{Fate, Random};
 use hence_wire::map::NodeId;
 use hence_wire::message::append::{Append, Verdict};
+use hence_wire::message::replicate::{Replicate, Step};
 use hence_wire::{Address, Message, Peer};
 
 use crate::client::attempt;
@@ -203,6 +204,11 @@ fn a_leader_whose_own_link_is_slow_does_not_blame_one_backup_after_another() {
 /// How long a ledger with so many tables of receipts keeps the member at a place, once that is stopped 80% of the time.
 /// Here a table holds one write, and takes a round trip of 4 ms to copy, as one of 15,000 receipts does on real disks.
 fn time_to_leave(place: usize, tables: u64) -> Duration {
+    leave_a_slow_member(place, tables).2
+}
+
+/// Returns the fleet as that member has just been left, the member, and how long that took.
+fn leave_a_slow_member(place: usize, tables: u64) -> (Fleet, NodeId, Duration) {
     let mut fleet = Fleet::with_tuning(1, 6, 1, Tuning { table_bytes: 1, ..Tuning::default() });
     fleet.run_for(STEP * (STEPS_A_WRITE * tables - fleet.steps) as u32);
     let hosts = fleet.cluster.hosts.clone();
@@ -216,7 +222,8 @@ fn time_to_leave(place: usize, tables: u64) -> Duration {
         fleet.cluster.world.resume(fleet.cluster.host(victim));
         fleet.run_for(millis(20));
     }
-    fleet.cluster.world.now() - began
+    let took = fleet.cluster.world.now() - began;
+    (fleet, victim, took)
 }
 
 /// It took 19 s for the leader and for the second backup, while the copy was made from them.
@@ -229,10 +236,33 @@ fn a_slow_members_successor_copies_from_another() {
 
 /// 700 tables are an hour's receipts at 2,900 writes a second.
 #[test]
-#[should_panic(expected = "the member is left in time")]
-fn known_issue_a_slow_member_stays_while_an_hours_receipts_are_copied() {
+fn a_slow_member_is_left_before_an_hours_receipts_are_copied() {
     assert!(time_to_leave(2, 80) < seconds(5));
-    assert!(time_to_leave(2, 700) < seconds(5), "the member is left in time");
+    for place in 0..3 {
+        assert!(time_to_leave(place, 700) < seconds(5), "the member at {place} is left in time");
+    }
+}
+
+#[test]
+fn a_slow_member_that_is_left_early_keeps_the_third_copy_until_its_successor_has_one() {
+    let (mut fleet, slow, _) = leave_a_slow_member(2, 700);
+    let members = Vec::from_iter(fleet.cluster.map().ledgers[0].members.iter().map(|it| it.node));
+    let newcomer = fleet.cluster.address(members[2]);
+    fleet.cluster.world.set_filter(move |it| match it.message {
+        Message::Replicate(Replicate { step: Step::Copy(..), .. }) if it.to == newcomer => Fate::Hold,
+        _ => Fate::Deliver,
+    });
+    fleet.cluster.world.run_for(Tuning::default().linger + seconds(3));
+    assert!(!fleet.is_member(slow), "it still counts as slow");
+
+    // Nobody else has the oldest receipts.
+    for &node in &members[..2] {
+        fleet.cluster.world.cut_power(fleet.cluster.host(node));
+        fleet.cluster.disk(node).wipe();
+    }
+    fleet.cluster.world.clear_filter();
+    fleet.cluster.world.run_for(seconds(60));
+    assert_eq!(fleet.cluster.audit(), [""; 0]);
 }
 
 #[test]
