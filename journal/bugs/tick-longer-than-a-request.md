@@ -9,3 +9,13 @@
 **The test** is `a_tick_that_no_request_could_outwait_is_refused`.
 
 **The cost.** A cluster that has such a tick must lower it with its next change of settings.
+
+## The cause, found later
+
+**Why it stood still.** A leader works out a round's timeout when the round begins, and a backup keeps the one that the leader last named. Under that `--suspect-after-ms` both were weeks long.
+A member that restarted and answered at its address was neither gone nor overdue, and putting the setting back shortened neither wait. This repeats in simulation; that it is what the independent test met is an inference.
+
+**The fix.** When the setting is lowered, a leader shortens its round's timeout, and a backup drops the one that it was told. A suspicion is always safe, so this risks nothing but a failover.
+Commands also refuse a tick of over 3 s, whatever the request limit, which bounds the jump.
+
+**The tests** are `a_member_that_restarted_under_an_endless_suspect_after_is_replaced_once_that_is_put_back` and `a_tick_of_minutes_is_refused_however_long_requests_may_take`.

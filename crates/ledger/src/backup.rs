@@ -49,8 +49,8 @@ pub struct Backup {
     /// The connection that batches come on.
     leader: Option<Peer>,
     heard: Moment,
-    /// How long the leader has said that it may be silent for.
-    timeout: Option<Duration>,
+    /// How long the leader has said that it may be silent for, and `suspect_after` then. That counts until the setting is lowered.
+    timeout: Option<(Duration, Duration)>,
     /// It has found the leader overdue since it last heard from it.
     is_overdue: bool,
     pub canvass: Canvass,
@@ -101,10 +101,10 @@ impl Backup {
     }
 
     /// Takes the leader's word for how long it may now be silent.
-    pub fn expect_within(&mut self, timeout: Duration, now: Moment) {
-        self.heard = now;
+    pub fn expect_within(&mut self, timeout: Duration, cx: &Context) {
+        self.heard = cx.now();
         (self.is_overdue, self.canvass) = (false, Canvass::default());
-        self.timeout = Some(timeout);
+        self.timeout = Some((timeout, cx.map.settings.suspect_after));
     }
 
     /// Calls the leader back, to tell a broken connection from a dead process.
@@ -169,7 +169,8 @@ impl Backup {
     }
 
     fn end_of_wait(&self, default: Duration, cx: &Context) -> Moment {
-        let silence = match self.timeout {
+        let timeout = self.timeout.filter(|&(_, setting)| setting <= cx.map.settings.suspect_after);
+        let silence = match timeout.map(|(timeout, _)| timeout) {
             _ if self.leader_is_gone() || self.leader_is_cut_off(self.heard) => self.heard,
             Some(timeout) if self.losses == 0 => self.heard + timeout,
             // A heartbeat may have been lost with the connection.

@@ -138,6 +138,13 @@ fn a_revocation_is_not_given_up_before_a_long_lease_has_been_outwaited() {
 }
 
 #[test]
+fn a_tick_of_minutes_is_refused_however_long_requests_may_take() {
+    let [tick, request_limit, history] = [600, 700, 800].map(Duration::from_secs);
+    let settings = Settings { tick, suspect_after: 3 * tick, request_limit, history, ..Settings::default() };
+    assert!(super::tuning::Tuning::default().applied_to(settings).is_err());
+}
+
+#[test]
 fn a_tick_that_no_request_could_outwait_is_refused() {
     let is_taken = |tick| {
         let settings = Settings { tick, suspect_after: 3 * tick, ..Settings::default() };

@@ -140,6 +140,8 @@ impl Tuning {
     pub fn applied_to(&self, mut settings: Settings) -> Result<Settings> {
         self.apply(&mut settings);
         ensure!(settings.history > settings.request_limit, "give a --history-s above --request-limit-s");
+        // A leader reserves a whole tick, and its successor moves cluster time past that.
+        ensure!(settings.tick <= Duration::from_secs(3), "give a --tick-ms of at most 3000");
         ensure!(settings.tick < settings.request_limit, "give a --tick-ms below --request-limit-s");
         ensure!(
             settings.suspect_after > 2 * settings.tick,

@@ -320,3 +320,23 @@ fn backups_that_were_frozen_with_their_leader_give_it_time_to_wake_too() {
         assert_eq!(script.epoch().number, epoch);
     }
 }
+
+#[test]
+fn a_member_that_restarted_under_an_endless_suspect_after_is_replaced_once_that_is_put_back() {
+    for place in 0..3 {
+        let mut script = Script::new(4, Tuning::default());
+        let usual = script.map().settings.suspect_after;
+        script.edit(|map| map.settings.suspect_after = millis(4_294_967_294));
+        script.wait(seconds(1));
+        let stamp = script.write(0);
+        // Its machine boots, so no connection is closed or refused.
+        let (node, host) = (script.members()[place], script.host(script.members()[place]));
+        script.world.cut_power(host);
+        script.start(node);
+        script.wait(seconds(5));
+        script.edit(|map| map.settings.suspect_after = usual);
+        script.wait(seconds(3));
+        script.write(1);
+        script.expect_receipt(0, stamp);
+    }
+}
