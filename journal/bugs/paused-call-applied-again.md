@@ -10,4 +10,4 @@
 
 **Test.** The two tests named `rule_85_…` in `crates/gateway/tests/gateway/terms.rs`.
 
-**Cost.** A gateway cannot tell such a pause from `hence clock accept`. For 3 s after a leap of minutes, mutations whose keys are not UUIDv7s can get 504, and must be sent again.
+**Cost.** A gateway cannot tell such a pause from `hence clock accept`. For 3 s after a leap of minutes, mutations whose keys are not UUIDv7s could get 504, until [ledgers allowed for that](writes-refused-after-clock-accept.md).

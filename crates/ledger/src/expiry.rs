@@ -10,6 +10,10 @@
 //! its receipt is held for that much longer. A jump of cluster time, or a floor that stands still, can only make an
 //! attempt look older. The refusal therefore tells this ledger's time, from which its gateway counts back once more.
 //!
+//! A gateway cannot tell a jump of cluster time from a pause of its own, so for some seconds it dates new calls from before the jump.
+//! A leader that sees a jump therefore forgets nothing for a while. An attempt then finds all the receipts that it would have
+//! found just before the jump, so it is judged as of then.
+//!
 //! Wall clocks serve only to keep that from hurting new keys. A date that has been forgotten is
 //! refused to everyone, so the ledger takes no key from far ahead, and forgets no date that new keys
 //! may still have. It has two opinions of what those are: the median of the wall clocks, and cluster
@@ -22,7 +26,7 @@
 use std::time::Duration;
 
 use hence_causal::{Time, rules};
-use hence_wire::clock::MAX_STEP;
+use hence_wire::clock::{MAX_STEP, Mark};
 use hence_wire::loss::Loss;
 use hence_wire::message::append::{Issued, Verdict};
 use hence_wire::message::invoke::UNNOTICED_WAIT;
@@ -36,6 +40,8 @@ use crate::replica::Replica;
 const MAX_MISDATED: usize = 1 << 15;
 /// A gateway's floor is less than this behind cluster time, while all is well.
 const FLOOR_LAG: Duration = Duration::from_secs(1);
+/// Within this time, gateways hear of a jump of cluster time and stop dating calls from before it.
+const JUMP_SETTLES: Duration = Duration::from_secs(6);
 /// A key that is dated further ahead than this was not made by a clock that agrees with the cluster's.
 const FAST_CLOCK: Duration = Duration::from_secs(2);
 
@@ -46,19 +52,44 @@ pub struct Retention {
     since: Time,
     /// The shortest life that it has known.
     shortest_life: Duration,
+    /// When receipts may last have been forgotten.
+    advanced: Mark,
 }
 
 impl Retention {
     pub fn new(cx: &Context) -> Retention {
         let life = cx.map.settings.receipt_life;
-        Retention { terms: (life, max_delay(cx)), since: cx.time(), shortest_life: life }
+        let advanced = Mark { time: cx.time(), moment: cx.now() };
+        Retention { terms: (life, max_delay(cx)), since: cx.time(), shortest_life: life, advanced }
     }
 
     pub fn follow_settings(&mut self, cx: &Context) {
         let new = Retention::new(cx);
         if new.terms != self.terms {
-            *self = Retention { shortest_life: self.shortest_life.min(new.shortest_life), ..new };
+            let shortest_life = self.shortest_life.min(new.shortest_life);
+            *self = Retention { shortest_life, advanced: self.advanced, ..new };
         }
+    }
+
+    /// Moves `horizon` past the receipts that have had their life, unless cluster time has just jumped.
+    pub fn advance(&mut self, horizon: &mut Horizon, replica: &mut Replica, cx: &Context) {
+        if self.awaits_calls_from_before_a_jump(cx) {
+            return;
+        }
+        self.advanced = Mark { time: cx.time(), moment: cx.now() };
+        if replica.has_all_receipts() {
+            advance(horizon, replica, cx);
+        }
+    }
+
+    fn awaits_calls_from_before_a_jump(&self, cx: &Context) -> bool {
+        let (jumped, in_flight) = (cx.clock.jumped, max_delay(cx).min(cx.map.settings.request_limit));
+        jumped > self.advanced.moment && cx.now() < jumped + JUMP_SETTLES + in_flight
+    }
+
+    /// A cluster time after which no receipt has been forgotten.
+    fn unchanged_since(&self, cx: &Context) -> Time {
+        if self.awaits_calls_from_before_a_jump(cx) { self.advanced.time } else { cx.time() }
     }
 
     /// How long a call that came at `sent` may take to reach the leader. The receipt that it would have found may have
@@ -84,7 +115,7 @@ pub fn may_be_forgotten(issued: Issued, horizon: &Horizon, retention: &Retention
             }
             Issued::Undated { sent } => {
                 let delay = retention.allowed_delay(sent, horizon, cx);
-                let is_late = horizon.forgotten > Time::ZERO && sent + delay < cx.time();
+                let is_late = horizon.forgotten > Time::ZERO && sent + delay < retention.unchanged_since(cx);
                 is_late || sent < horizon.forgotten
             }
         }
@@ -153,7 +184,7 @@ impl MisdatedKeys {
 }
 
 /// Moves `horizon` past the oldest receipts, as far as they have had their life.
-pub fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
+fn advance(horizon: &mut Horizon, replica: &Replica, cx: &Context) {
     let life = cx.map.settings.receipt_life;
     let today = cx.date();
     // Cluster time, by which delays are judged, runs slow while it is ahead of the date: see `ClusterClock`.

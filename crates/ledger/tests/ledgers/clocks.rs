@@ -245,6 +245,43 @@ fn a_new_call_from_a_gateway_whose_floor_stands_still_is_told_a_time_by_which_it
     assert!(stamp_of(undated(&mut script, 1, time)).time() > time);
 }
 
+/// Has an operator accept wall clocks that are a day ahead.
+fn accept_a_jump(script: &mut Script) {
+    set_clocks(script, DAY);
+    script.registry.borrow_mut().date = None;
+    script.wait(millis(600));
+}
+
+#[test]
+fn calls_that_are_dated_from_just_before_an_accepted_jump_are_served() {
+    let mut script = script();
+    keep_writing(&mut script, 100, 0);
+    accept_a_jump(&mut script);
+    for key in 0..4 {
+        let sent = script.wall();
+        assert!(stamp_of(undated(&mut script, key, sent)).time() > date(&script, DAY - 2));
+        script.wait(seconds(1));
+    }
+}
+
+#[test]
+fn no_jump_lets_a_retry_that_was_held_up_be_applied_again() {
+    for jumps_after in [LIFE, LIFE + 3, LIFE + 6, LIFE + 9, 2 * LIFE, 3 * LIFE] {
+        let mut script = script();
+        let first = script.wall();
+        stamp_of(undated(&mut script, 0, first));
+        script.wait(seconds(jumps_after));
+        accept_a_jump(&mut script);
+        let mut retry = || {
+            script.wait(millis(200));
+            undated(&mut script, 0, first + seconds(LIFE))
+        };
+        let verdicts = Vec::from_iter((0..20 * LIFE).map(|_| retry()));
+        assert!(verdicts.iter().all(|it| matches!(it, Verdict::Earlier { .. } | Verdict::Late(_))));
+        assert!(matches!(verdicts.last(), Some(Verdict::Late(_))), "the receipt is kept for good");
+    }
+}
+
 #[test]
 fn a_leader_says_when_the_clocks_repeat_forgotten_dates() {
     let refusal = |script: &Script| {
