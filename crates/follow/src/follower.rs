@@ -14,8 +14,9 @@ use std::time::Duration;
 
 use hence_causal::{LedgerId, Reached, Time};
 use hence_lattice::{Deltas, Record, Span};
+use hence_wire::level::Since;
 use hence_wire::map::{Map, Role};
-use hence_wire::message::publish::{LastSaved, Publish, WINDOW_BYTES};
+use hence_wire::message::publish::{Closure, LastSaved, Publish, WINDOW_BYTES};
 use hence_wire::{Address, Io, Moment, Peer};
 
 const RETRY: Duration = Duration::from_millis(25);
@@ -52,6 +53,8 @@ struct Stream {
     /// `None` until the first answer, for a follower that starts from now.
     closed: Option<Time>,
     saved: Time,
+    /// The last word that took the stream forward. Where it began may be a time that nobody has closed.
+    heard: Closure,
     /// When to ask, or ask again.
     due: Moment,
     /// The latest epoch of any map so far.
@@ -95,9 +98,10 @@ impl Stream {
         let backup = epoch.members.get(1 + self.detours_tried % 2);
         let Some(member) = backup.and_then(|backup| map.address(backup.node, Role::Ledger)) else { return };
         let (epoch, id, after) = (epoch.number, io.random(), self.closed);
+        let (spans, heard) = (spans.into(), Since(self.heard));
         io.send(
             Peer::At(member),
-            Publish::Detour { ledger, ledgers, epoch, stream: id, after, spans: spans.into() }.into(),
+            Publish::Detour { ledger, ledgers, epoch, stream: id, after, spans, heard }.into(),
         );
         self.detour = Some(Way { member, epoch, id, at: after });
     }
@@ -222,6 +226,9 @@ impl Follower {
                 if stream.closed.is_none() {
                     self.taken = self.taken.max(after);
                     self.waiting.take_through(self.taken);
+                }
+                if through > after.max(stream.heard.through) {
+                    stream.heard = Closure { through, saved };
                 }
                 stream.closed = stream.closed.max(Some(through));
                 stream.saved = stream.saved.max(saved);

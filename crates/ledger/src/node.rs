@@ -283,9 +283,10 @@ impl LedgerNode {
                     io.send(from, Publish::NotLeader { ledger, stream }.into());
                 }
             }
-            Publish::Detour { ledger, epoch, stream, after, spans, .. } => {
+            Publish::Detour { ledger, epoch, stream, after, spans, heard, .. } => {
                 self.clock.hear(io.now(), after.unwrap_or_default());
                 self.with_participant(ledger, io, |participant, cx| {
+                    participant.hear_from_follower(epoch, heard.0, cx);
                     Ok(participant
                         .publisher(epoch)
                         .map(|it| it.detour(from, stream, after, spans, epoch, cx.now())))

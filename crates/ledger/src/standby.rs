@@ -2,7 +2,8 @@
 //!
 //! All that a leader has closed is saved, and so is in each backup's log. The leader tells them of each closed time
 //! before it tells any follower. So if it dies while there can be no next one, the followers that it had yet to tell
-//! still come level with those that it had (rule 230).
+//! still come level with those that it had (rule 230). If the network has lost its last word to the backups, they get it
+//! from any follower that heard it, which now turns to them too.
 
 use std::io;
 
@@ -15,7 +16,7 @@ use crate::replica::Replica;
 
 pub struct Standby {
     pub publisher: Publisher,
-    /// As the leader has last said.
+    /// The leader's last word.
     closed: Time,
     saved: Time,
 }

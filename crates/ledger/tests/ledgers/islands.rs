@@ -7,10 +7,11 @@ use hence_causal::{Time, View};
 use hence_lattice::Span;
 use hence_ledger::Tuning;
 use hence_simnet::{Fate, Host};
+use hence_wire::level::Since;
 use hence_wire::map::NodeId;
 use hence_wire::message::append::{Append, Verdict};
 use hence_wire::message::control::Control;
-use hence_wire::message::publish::Publish;
+use hence_wire::message::publish::{Closure, Publish};
 use hence_wire::message::replicate::{Replicate, Step};
 use hence_wire::{Message, Peer};
 
@@ -225,10 +226,58 @@ fn a_backup_serves_what_its_dead_leader_had_closed_and_nothing_that_was_in_fligh
 
 /// Opens a detour from `after`, and returns what comes of it in a second.
 fn detour(script: &mut Script, backup: NodeId, epoch: u64, after: Time) -> Published {
-    let (after, spans) = (Some(after), vec![Span::ALL]);
-    script.tell(backup, Publish::Detour { ledger: 0, ledgers: 1, epoch, stream: epoch, after, spans });
+    detour_having_heard(script, backup, epoch, after, Closure::default())
+}
+
+fn detour_having_heard(
+    script: &mut Script,
+    backup: NodeId,
+    epoch: u64,
+    after: Time,
+    heard: Closure,
+) -> Published {
+    let (after, spans, heard) = (Some(after), vec![Span::ALL], Since(heard));
+    script.tell(backup, Publish::Detour { ledger: 0, ledgers: 1, epoch, stream: epoch, after, spans, heard });
     script.wait(seconds(1));
     script.published()
+}
+
+#[test]
+fn a_backup_that_missed_the_last_closed_time_takes_a_followers_word_for_it() {
+    let mut script = Script::new(3, small());
+    script.registry.borrow_mut().down = true;
+    let [leader, backup, _] = script.members();
+    let saved = script.write(0).time();
+    script.hold(|_, step| matches!(step, Step::Closed { .. }));
+    let expected = script.replay();
+    let host = script.host(leader);
+    script.world.cut_power(host);
+
+    assert!(detour(&mut script, backup, 1, Time::ZERO).closed < expected.closed);
+    let heard = Closure { through: expected.closed, saved };
+    assert_eq!(detour_having_heard(&mut script, backup, 1, Time::ZERO, heard), expected);
+}
+
+/// The follower may have heard from a later epoch, which has dropped the entry in flight, or saved another.
+#[test]
+fn a_backup_takes_no_followers_word_that_its_log_contradicts() {
+    let mut script = Script::new(3, small());
+    script.registry.borrow_mut().down = true;
+    let [leader, second, third] = script.members();
+    let saved = script.write(0).time();
+    script.wait(millis(20));
+    script.hold(move |to, step| to == third && matches!(step, Step::Batch(_)));
+    let attempt = script.attempt(1);
+    script.submit(leader, attempt);
+    let expected = script.replay();
+    script.kill(leader);
+    script.kill(third);
+
+    let through = script.wall();
+    for saved in [saved, through] {
+        let heard = Closure { through, saved };
+        assert_eq!(detour_having_heard(&mut script, second, 1, Time::ZERO, heard), expected);
+    }
 }
 
 #[test]

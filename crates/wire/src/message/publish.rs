@@ -8,11 +8,19 @@ use serde::{Deserialize, Serialize};
 
 pub use super::scatter::Wanted;
 pub use super::shipment::Shipment;
+use crate::level::Since;
 
 /// A leader stops sending records while this much (by [`Shipment::bytes`]) is sent and not taken.
 pub const WINDOW_BYTES: usize = 8 << 20;
 /// A detour ends once its follower has sent no `Taken` for this long.
 pub const DETOUR_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A leader's word that time is closed `through` here, with no entry in that time after the one at `saved`, which is on three disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Closure {
+    pub through: Time,
+    pub saved: Time,
+}
 
 /// For each ledger in turn, the time of the last entry that is known to have been on three disks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,7 +105,7 @@ pub enum Publish {
     /// for it. With no `spans`, it ends that stream.
     Replay { ledger: LedgerId, ledgers: LedgerId, epoch: u64, stream: u64, after: Time, spans: Vec<Span> },
     /// The same for a stream from a backup of `epoch`, which serves it as far as it knows the leader to have closed. It
-    /// replaces no other, and no commit waits for it.
+    /// replaces no other, and no commit waits for it. The backup may have `heard` less than the follower.
     Detour {
         ledger: LedgerId,
         ledgers: LedgerId,
@@ -105,6 +113,7 @@ pub enum Publish {
         stream: u64,
         after: Option<Time>,
         spans: Vec<Span>,
+        heard: Since<2, Closure>,
     },
     /// Every wanted record in `after < time <= through`; there will be no other. Sent each tick,
     /// even if empty, and even if `through` has not moved. `saved` is the time of the last entry that is on three disks.

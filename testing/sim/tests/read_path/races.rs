@@ -173,7 +173,6 @@ fn cold_reads_go_on_if_a_leader_dies_between_relays_and_stores_without_the_regis
 }
 
 #[test]
-#[should_panic(expected = "a cold read is answered")]
-fn known_issue_cold_reads_wait_if_a_leader_dies_unheard_by_its_backups_without_the_registry() {
+fn cold_reads_go_on_if_a_leader_dies_unheard_by_its_backups_without_the_registry() {
     read_cold_after_the_leader_dies(&[Role::Store, Role::Ledger]);
 }
