@@ -19,8 +19,13 @@ is not taken for empty.
 and begins again if it exits, or hears from no leader in 15 s (rule 153). It is then restarted in the place of `hence etcd`, so that signals reach it as before. That costs each new member one
 restart. The test is `registry::a_founding_that_most_members_drop_out_of_begins_again`.
 
-**Where it waits, and says so.** A new registry needs all its members once. And if most members stop while the first leader's first entry is on only one or two disks, an operator must empty those.
-To the members with empty disks, each is the same as a registry in use of which they have lost their copies, and founding again would then lose the map (`known_issue_a_founding_waits_if_only_a_minority…`).
+**Where it waits, and says so.** A new registry needs all its members once.
+
+**A leader's entry on a minority.** If most members stopped before the first leader's first entry reached them, the rest waited for ever with a log that counted as used. A member now gives up a log in which no client has written a key,
+once half of the members say that their disks are empty. Those never vote under their old ids, so that etcd can have no majority again, and the log holds nothing to lose. A log with any key is kept, as before.
+The tests are `a_founding_begins_again_if_only_a_minority_has_heard_its_first_leader` and `a_restarted_member_beside_empty_disks_founds_again_only_if_it_has_no_keys`.
+They replace an expected failure whose first member had finished its first start, which no member can do before a majority has that entry. Such a member, beside two disks that are really lost, must still be restarted.
+Counting every log without keys as empty was turned down: the first key, on one disk alone, would then block a restart.
 
 An independent check asked a new member twice, as a script does that waits for it and then goes on. In 3 of 8 starts the second request met the restart, and failed. Until then the member
 now listens for clients on a port that only `hence etcd` knows (`registry::a_new_member_takes_no_clients_before_its_restart`).

@@ -227,21 +227,51 @@ fn a_founding_that_most_members_drop_out_of_begins_again() {
     (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
 }
 
-/// The disks are as if the others had stopped before the first leader's first entry reached them.
-#[test]
-#[should_panic(expected = "they wait")]
-fn known_issue_a_founding_waits_if_only_a_minority_has_heard_its_first_leader() {
-    let fleet = Fleet::init("etcds", 3);
-    let mut members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
-    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "get key")));
+/// Leaves the disks as if the second and the third member had stopped before the first leader's first entry reached them.
+fn empty_all_but_the_first(fleet: &Fleet, members: &mut Vec<Foreground>) {
     members.truncate(1);
     for machine in 1..3 {
         fleet.wipe(&format!("etcd-{machine}"));
         members.push(fleet.start("etcd", machine));
     }
-    // A founding that is cut short begins again after 15 s.
-    std::thread::sleep(std::time::Duration::from_secs(25));
-    assert!(fleet.etcdctl(1, "get key").output().unwrap().status.success(), "they wait");
+}
+
+fn first_members_log(fleet: &Fleet) -> Option<hence_registry::wal::Log> {
+    let files = std::fs::read_dir(fleet.cluster.scratch.path().join("etcd-0/member/wal")).ok()?;
+    let files = files.flatten().map(|it| it.path()).filter(|it| it.extension() == Some("wal".as_ref()));
+    hence_registry::wal::Log::read(files.collect()).ok()?
+}
+
+/// The first member's etcd never answers its starter, as none does until a majority has a leader's entry.
+#[test]
+fn a_founding_begins_again_if_only_a_minority_has_heard_its_first_leader() {
+    let fleet = Fleet::init("etcds", 3);
+    let deaf = format!(r#"PATH=${{PATH#*:}} exec etcd "$@" --listen-client-urls=https://{}:0"#, host(0));
+    let mut members = vec![fleet.start_faulty_member(0, &deaf)];
+    members.extend((1..3).map(|machine| fleet.start("etcd", machine)));
+    (1..3).for_each(|machine| drop(fleet.ask_etcd(machine, "get key")));
+    eventually("the first has a leader's entry", || first_members_log(&fleet).filter(|log| log.last.0 > 1));
+    empty_all_but_the_first(&fleet, &mut members);
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
+}
+
+#[test]
+fn a_restarted_member_beside_empty_disks_founds_again_only_if_it_has_no_keys() {
+    let fleet = Fleet::init("etcds", 3);
+    let mut members = Vec::from_iter((0..3).map(|machine| fleet.start("etcd", machine)));
+    let restart_beside_empty_disks = |members: &mut Vec<Foreground>| {
+        empty_all_but_the_first(&fleet, members);
+        drop(members.remove(0));
+        members.insert(0, fleet.start("etcd", 0));
+    };
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "get key")));
+    restart_beside_empty_disks(&mut members);
+    (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key kept")));
+
+    restart_beside_empty_disks(&mut members);
+    let name = format!("/proc/{}/comm", members[0].id());
+    eventually("it has become etcd", || (std::fs::read_to_string(&name).unwrap() == "etcd\n").then_some(()));
+    assert!(!first_members_log(&fleet).unwrap().has_no_keys, "it has given up its key");
 }
 
 /// A new member is restarted once, which would fail whatever a client had asked of it.

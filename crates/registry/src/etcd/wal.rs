@@ -25,6 +25,8 @@ pub struct Log {
     pub last: (u64, u64),
     /// It surely has no entry from any leader.
     pub has_only_founding: bool,
+    /// It is the member's whole history, and no client has written a key in it.
+    pub has_no_keys: bool,
 }
 
 impl Log {
@@ -32,7 +34,10 @@ impl Log {
     pub fn read(mut files: Vec<PathBuf>) -> io::Result<Option<Log>> {
         files.sort();
         let Some(newest) = files.last() else { return Ok(None) };
-        let Reader { mut log, snapshots, state, end, .. } = Reader::through(&files)?;
+        let Reader { mut log, snapshots, state, end, torn_at, has_keys, .. } = Reader::through(&files)?;
+        let has_snapshot = snapshots.iter().any(|&(_, index)| index > 0);
+        log.has_no_keys =
+            end.or(torn_at).is_some() && newest.ends_with(FIRST_FILE) && !has_snapshot && !has_keys;
         // A leader's snapshot replaces the entries, but only once the member has noted it as committed.
         log.last =
             snapshots.into_iter().filter(|&(_, index)| index <= state.committed).fold(log.last, Ord::max);
@@ -68,6 +73,7 @@ struct Reader {
     log: Log,
     snapshots: Vec<(u64, u64)>,
     state: State,
+    has_keys: bool,
     /// Of the data of all records so far.
     checksum: u32,
     /// Where the last file's next frame would go, unless one of them is torn or damaged.
@@ -126,7 +132,11 @@ impl Reader {
                 self.log = Log { member, cluster, ..self.log };
             }
             // An entry replaces any that had its index or a higher one.
-            ENTRY => self.log.last = Entry::decode(&*data).map(|it| (it.term, it.index)).ok()?,
+            ENTRY => {
+                let Entry { term, index, data } = Entry::decode(&*data).ok()?;
+                self.log.last = (term, index);
+                self.has_keys |= Request::decode(&*data).is_ok_and(|it| it.writes_keys());
+            }
             STATE => self.state = State::decode(&*data).ok()?,
             SNAPSHOT => self.snapshots.push(Snapshot::decode(&*data).map(|it| (it.term, it.index)).ok()?),
             CHECKSUM => {}
@@ -178,6 +188,25 @@ struct Entry {
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+    #[prost(bytes = "vec", tag = "4")]
+    data: Vec<u8>,
+}
+
+/// What an entry holds if it is a client's. The members' own entries lack the header, or else both kinds of write.
+#[derive(Message)]
+struct Request {
+    #[prost(bytes = "vec", optional, tag = "100")]
+    header: Option<Vec<u8>>,
+    #[prost(bytes = "vec", optional, tag = "4")]
+    put: Option<Vec<u8>>,
+    #[prost(bytes = "vec", optional, tag = "6")]
+    transaction: Option<Vec<u8>>,
+}
+
+impl Request {
+    fn writes_keys(&self) -> bool {
+        self.header.is_some() && (self.put.is_some() || self.transaction.is_some())
+    }
 }
 
 #[derive(Message)]

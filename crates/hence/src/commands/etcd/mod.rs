@@ -80,6 +80,7 @@ impl Etcd {
         loop {
             if let Some(log) = self.log()?
                 && let Admission::Admitted(term) = restarted::wait(cluster, &config, planned, own, log)?
+                && !newcomer::is_stranded(cluster, planned, own, log)
             {
                 if let Some(term) = term {
                     wal::raise_term(files_in(&self.log_folder(), "wal")?, term)
@@ -95,17 +96,23 @@ impl Etcd {
             // Its restart would fail a client's request, so until then it listens for none but this process.
             let port = TcpListener::bind((own.await_own_address()?, 0))?.local_addr()?.port();
             let alone = EtcdConfig { endpoints: vec![format!("{}:{port}", own.host)], ..config.clone() };
-            match self.start_first(self.command(cluster, own, &identity, port)?, alone)? {
+            let is_stranded = |log| newcomer::is_stranded(cluster, planned, own, log);
+            match self.start_first(self.command(cluster, own, &identity, port)?, alone, is_stranded)? {
                 FirstStart::CaughtUp => return Ok(identity),
                 FirstStart::Exited => exits += 1,
-                FirstStart::Hung => eprintln!("etcd has heard from no leader, so this member begins again"),
+                FirstStart::Hung => eprintln!("etcd has no leader, so this member begins again"),
             }
             ensure!(exits < MAX_FIRST_EXITS, "etcd keeps exiting as it starts; see what it has said above");
         }
     }
 
     /// Rule 153. Runs a new member until it answers a read at the endpoint in `config`, or is not going to.
-    fn start_first(&self, mut command: Command, config: EtcdConfig) -> Result<FirstStart> {
+    fn start_first(
+        &self,
+        mut command: Command,
+        config: EtcdConfig,
+        is_stranded: impl Fn(wal::Log) -> bool,
+    ) -> Result<FirstStart> {
         let (member, began) = (hence_registry::open(&Location::Etcd(config))?, Instant::now());
         // SAFETY: the closure makes one system call.
         unsafe { command.pre_exec(|| Ok(_ = libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL))) };
@@ -116,7 +123,7 @@ impl Etcd {
             } else if member.stored_code().is_ok() {
                 break FirstStart::CaughtUp;
             } else if began.elapsed() > FIRST_CONTACT
-                && self.log()?.is_none()
+                && self.log()?.is_none_or(&is_stranded)
                 && !self.is_receiving_a_snapshot()
             {
                 break FirstStart::Hung;

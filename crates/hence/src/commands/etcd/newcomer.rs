@@ -8,17 +8,18 @@
 //!   too. No later process can draw the same name.
 //! - **A majority of the others has replaced it**, by a member with a new id, which has acknowledged nothing.
 //!
-//! A disk also counts as empty if its member has never had an entry from a leader. So a founding that is cut short begins again.
+//! A disk also counts as empty if its member has never had an entry from a leader, or if it is [stranded](is_stranded). So a founding
+//! that is cut short begins again.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
 
 use anyhow::Result;
-use hence_registry::{EtcdConfig, Member, Members};
+use hence_registry::{EtcdConfig, Member, Members, wal};
 use hence_wire::message::admin::{Command, Reply};
 
 use super::{MAX_TURN, RETRY_AFTER, answer_while, as_existing, initial_cluster};
-use crate::cluster::{Cluster, EtcdMember};
+use crate::cluster::{Cluster, EtcdMember, in_parallel};
 
 /// Waits for as long as it takes, and returns the arguments that say which member etcd is.
 pub fn wait(
@@ -31,6 +32,15 @@ pub fn wait(
     let newcomer = Newcomer { cluster, members: Members::new(config)?, planned, own, founder_name };
     let answer = |_| Reply::EmptyDisk { name: newcomer.founder_name.clone() };
     answer_while(cluster, own, answer, || newcomer.wait_for_a_seat())
+}
+
+/// Whether a member's etcd has no keys, and can never have a majority again, as too many of the others' disks are empty.
+pub fn is_stranded(cluster: &Cluster, planned: &[EtcdMember], own: &EtcdMember, log: wal::Log) -> bool {
+    let others = Vec::from_iter(planned.iter().filter(|&it| it != own));
+    let is_empty =
+        |it: &&EtcdMember| matches!(it.ask(cluster, Command::Status), Some(Reply::EmptyDisk { .. }));
+    log.has_no_keys
+        && 2 * in_parallel(&others, is_empty).into_iter().filter(|&it| it).count() >= planned.len()
 }
 
 /// This process, while its disk is empty.
