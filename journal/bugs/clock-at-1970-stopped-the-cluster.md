@@ -5,8 +5,9 @@
 **Cause.** Certificates began in 1975, the library's default, and were checked against the wall clock.
 
 **Fix.** Nodes check each other's certificates against a fixed date. New certificates begin in 1970, for the sake of etcd and its HTTP client, which go by the wall clock.
-So with `etcds://` and certificates from an earlier release, such a machine still cannot use or run etcd until its clock is set (`known_issue_a_machine_at_1970_cannot_use_etcd…`).
+An earlier release's certificates still kept such a machine from using `etcds://`. So the client of etcd now has its own TLS, which judges no certificate by a date before 1975 (`registry/src/etcd/tls.rs`).
+etcd itself still goes by the wall clock, so a member on that machine stays out, as one that is down does, until the clock is set. Issuing it new certificates would not help, as it must also accept its peers'.
 
-**Test.** `a_machine_whose_clock_shows_1970_takes_part`.
+**Test.** `a_machine_whose_clock_shows_1970_takes_part`, and `a_machine_at_1970_uses_etcd_with_an_earlier_releases_certificates`.
 
-**Cost.** None: these certificates never expired.
+**Cost.** These certificates never expired, and others still do. The client uses a part of `ureq` that may change between its minor versions.

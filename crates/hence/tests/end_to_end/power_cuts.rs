@@ -30,8 +30,7 @@ fn a_machine_whose_clock_shows_1970_takes_part() {
 
 /// An earlier release's certificates begin in 1975, as this one does.
 #[test]
-#[should_panic(expected = "it cannot use etcd")]
-fn known_issue_a_machine_at_1970_cannot_use_etcd_with_an_earlier_releases_certificates() {
+fn a_machine_at_1970_uses_etcd_with_an_earlier_releases_certificates() {
     let fleet = Fleet::init("etcds", 1);
     let path = |name| fleet.cluster.dir().join("credentials").join(name);
     let key = |name| KeyPair::from_pem(&std::fs::read_to_string(path(name)).unwrap()).unwrap();

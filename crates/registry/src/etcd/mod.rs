@@ -6,6 +6,7 @@
 
 pub mod members;
 mod space;
+mod tls;
 pub mod wal;
 
 use std::collections::BTreeSet;
@@ -20,7 +21,6 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use hence_wire::map::{CodeId, Map};
 use hence_wire::message::invoke::Bundle;
 use serde_json::{Value, json};
-use ureq::tls::{Certificate, ClientCert, PemItem, PrivateKey, RootCerts, TlsConfig, parse_pem};
 
 use crate::{Backend, IsLate, document, require_in_time};
 
@@ -56,23 +56,6 @@ pub struct Tls {
     pub key: PathBuf,
 }
 
-impl Tls {
-    fn load(&self) -> io::Result<TlsConfig> {
-        let read = |path: &PathBuf| {
-            std::fs::read(path).map_err(|error| io::Error::other(format!("{}: {error}", path.display())))
-        };
-        let certificates = |pem: &[u8]| -> Vec<Certificate<'static>> {
-            let certificate =
-                |item| if let Ok(PemItem::Certificate(found)) = item { Some(found) } else { None };
-            parse_pem(pem).filter_map(certificate).collect()
-        };
-        let key = PrivateKey::from_pem(&read(&self.key)?).map_err(io::Error::other)?;
-        let own = ClientCert::new_with_certs(&certificates(&read(&self.certificate)?), key);
-        let roots = RootCerts::new_with_certs(&certificates(&read(&self.ca)?));
-        Ok(TlsConfig::builder().root_certs(roots).client_cert(Some(own)).build())
-    }
-}
-
 pub struct Etcd {
     http: ureq::Agent,
     urls: Vec<String>,
@@ -87,13 +70,13 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn new(config: &EtcdConfig) -> io::Result<Etcd> {
-        let mut http = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        if let Some(tls) = &config.tls {
-            http = http.tls_config(tls.load()?);
-        }
+        let http = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build();
         let scheme = if config.tls.is_some() { "https" } else { "http" };
         Ok(Etcd {
-            http: http.build().into(),
+            http: match &config.tls {
+                Some(files) => tls::agent(http, files)?,
+                None => http.into(),
+            },
             urls: config.endpoints.iter().map(|endpoint| format!("{scheme}://{endpoint}")).collect(),
             // Controllers start on different members, so that one frozen member delays few of them.
             preferred: AtomicUsize::new(std::process::id() as usize),
