@@ -12,5 +12,10 @@
 
 **Cost.** None.
 
-**Still open.** etcd then lacks that map. If the controllers all restart again before they have written it there, they take etcd for a restored one, and wait for every storage node, dead ones too.
-Seed 43006923 showed that at fc4c01c6, and so does `known_issue_a_registry_that_missed_a_start_is_taken_for_a_restored_one`.
+**What that left.** etcd then lacked that map. If the controllers all restarted again before they had written it there, they took etcd for a restored one, and waited for every storage node, dead ones too. Seed 43006923 showed that at fc4c01c6.
+
+**Fix.** A registry whose map differs from the newest only by later cold starts no longer counts as a sign of a restore. It is still overwritten.
+
+**Why it is safe.** The sign only adds a wait, for the case that the controllers' disks have gone back too. If they and the registry all lack some change, the same images with that one write in the registry show no sign either, and the usual witnesses decide both cases.
+
+**Test.** `a_registry_that_missed_a_start_is_not_taken_for_a_restored_one`.

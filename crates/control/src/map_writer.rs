@@ -60,6 +60,8 @@ pub struct MapWriter {
     /// The last request showed which map the registry has.
     current: bool,
     state: RegistryState,
+    /// It is behind, but only by cold starts that changed nothing.
+    lacks_only_starts: bool,
     /// The newest map when the last read began.
     read_against: Rank,
     /// Whether that read asked for any map, and not only a later one.
@@ -79,8 +81,12 @@ pub struct MapWriter {
 }
 
 impl MapWriter {
+    /// A cold start goes on without a registry that has stopped, so one that lacks only such starts shows no restore.
     pub fn state(&self) -> RegistryState {
-        self.state
+        match self.state {
+            RegistryState::Behind if self.lacks_only_starts => RegistryState::Current,
+            state => state,
+        }
     }
 
     pub fn trouble(&self) -> Option<&str> {
@@ -205,12 +211,14 @@ impl MapWriter {
     }
 
     /// Takes the end of a read that has succeeded.
-    pub fn finish_read(&mut self, stored: Option<&Map>, io: &mut dyn Io) {
+    pub fn finish_read(&mut self, stored: Option<&Map>, newest: Option<&Map>, io: &mut dyn Io) {
         self.finish(Ok(true), io);
         let unchanged = if self.reads_in_full { Rank::default() } else { self.read_against };
-        let stored = stored.map_or(unchanged, Map::rank);
-        if stored < self.read_against {
-            self.note_behind(stored.version);
+        let rank = stored.map_or(unchanged, Map::rank);
+        if rank < self.read_against {
+            self.note_behind(rank.version);
+            self.lacks_only_starts =
+                stored.zip(newest).is_some_and(|(stored, newest)| has_only_started(stored, newest));
         }
     }
 
@@ -218,6 +226,7 @@ impl MapWriter {
     pub fn note_behind(&mut self, version: u64) {
         self.state = RegistryState::Behind;
         self.stale_version = version;
+        self.lacks_only_starts = false;
     }
 
     /// Takes the end of a read that has failed, or of a swap, which is `Ok(false)` if it lost.
@@ -244,4 +253,11 @@ impl MapWriter {
         let turns = self.proposals.values().map(|held| held.due).filter(|&due| due > now);
         if self.busy { Moment::NEVER } else { turns.fold(self.read_due, Moment::min) }
     }
+}
+
+/// Whether all that has happened between two maps is that the controllers have restarted.
+fn has_only_started(earlier: &Map, later: &Map) -> bool {
+    let (version, ballot, starts) = (later.version, later.ballot, later.starts.clone());
+    let (last, latest) = (earlier.starts.latest(), starts.latest());
+    last != latest && starts.knows(last) && *later == Map { version, ballot, starts, ..earlier.clone() }
 }

@@ -324,8 +324,7 @@ fn restart_as_the_registry_stops(machines: &mut Machines) {
 }
 
 #[test]
-#[should_panic(expected = "they wait for a dead storage node")]
-fn known_issue_a_registry_that_missed_a_start_is_taken_for_a_restored_one() {
+fn a_registry_that_missed_a_start_is_not_taken_for_a_restored_one() {
     let mut machines = Machines::start(6, 3, 1);
     machines.stop([5]);
     machines.world.run_for(ms(2000));
