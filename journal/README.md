@@ -106,6 +106,7 @@ Begin with the first two.
 | [memos-on-a-fleet](memos-on-a-fleet.md) | Counts written into kept results, one table a machine, and queues with a long past |
 | [isolating-calls](isolating-calls.md) | A copy-on-write top level for each call |
 | [fixed-top-level](fixed-top-level.md) | Refusing a change to the top level, and which packages may make one |
+| [outages-that-stay](outages-that-stay.md) | Six outages that take several faults, and why no fix for them is safe or small |
 | [judging-the-top-level](judging-the-top-level.md) | Judging a call by what it changes, and each thing by who made it |
 | [ids-that-hence-cannot-judge](ids-that-hence-cannot-judge.md) | Why named packages, constants of the top level and the keys of sends are left to the app |
 | [the-webs-globals](the-webs-globals.md) | `crypto`, `URL` and the rest, at no cost to other apps, and how they compare with Node's |
