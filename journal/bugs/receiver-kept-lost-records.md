@@ -13,4 +13,6 @@ Doing that unasked would need a new kind of item, which the readers that users h
 **Test.** `after_a_restore_no_reader_goes_on…` in `crates/hence/tests/end_to_end/changes.rs`.
 
 **Cost.** A field in the map, from level 2 on. A restore that has lost nothing needs the command too, as a backup does not show whether its cluster went on.
-A stream that was first deployed after the backup's date is unknown to the restored cluster, so its receiver must be emptied before it is deployed again.
+
+**An independent test** restored to a date before a stream's first deploy, and deployed it again. So the streams in the backup's newest map are noted too.
+One that no map has, or whose app is newer than the date, is unknown to the restored cluster.

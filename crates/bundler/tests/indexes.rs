@@ -13,6 +13,8 @@ fn index(top_level: &str, used: &str, least: u8, other_code: &str) -> Result<Ind
     for (name, text) in [
         ("index.js", &*source),
         ("late.cjs", "exports.get = () => require('./limits.cjs').least"),
+        ("later.cjs", "exports.get = () => require('./limits.mjs').least"),
+        ("limits.mjs", "export const least = LEAST"),
         ("limits.cjs", "exports.least = LEAST"),
         ("sloppy.cjs", "exports.get = function () { return this['rate_' + 'a'] }"),
     ] {
@@ -45,6 +47,7 @@ fn an_index_changes_with_its_constant_wherever_that_lies_and_not_with_other_code
         ("const it = new WeakMap([[Array.prototype, LEAST]])", "it.get(Object.getPrototypeOf([]))"),
         ("const it = new String('a'), { get } = { get() { return this.n } }; it.n = LEAST", "get.call(it)"),
         ("import { get } from './late.cjs'", "get()"),
+        ("import { get } from './later.cjs'", "get()"),
     ] {
         let index = |least, other_code| index(top_level, used, least, other_code).unwrap();
         assert_ne!(index(1, ""), index(2, ""), "{top_level}");

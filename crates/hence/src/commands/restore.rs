@@ -123,6 +123,7 @@ impl Restore {
         let date = super::logs::date(Time::from_millis(self.at.unwrap_or(latest.date_ms)));
         eprintln!("Restoring the cluster as it was at {date}");
         revoke_keys(&backup, &mut plan);
+        super::indexes::rewound::add_later_ones(&backup, &mut plan.map, plan.cut);
         // Until there is a map to say so. Otherwise `hence up` would make an empty cluster here if this were killed.
         write_file(&dir.join(RESTORE_NOTE), "A restore into this folder has begun.\n")?;
         let founded = self.found(cluster, &backup, &plan);

@@ -254,6 +254,9 @@ fn after_a_restore_no_reader_goes_on_until_its_receiver_has_dropped_what_was_los
         lines += &format!("\n{}", take(&old));
         (received(&lines) == json!({ "kept": 1, "edited": 2, "new": 2 })).then_some(())
     });
+    let with_another = format!("{APP} changes('later', posts);");
+    old.deploy(&old.write_app("app", &with_another));
+    old.wait_until_backed_up();
     crate::restores::destroy(&old);
 
     let (new, _) = old.restore(&client, &format!("--storage 3 --at {date}"));
@@ -270,6 +273,9 @@ fn after_a_restore_no_reader_goes_on_until_its_receiver_has_dropped_what_was_los
         received(&format!("{lines}\n{}", take(&new))),
         json!({ "kept": 1, "edited": 1, "removed": 1 })
     );
+
+    new.deploy(&new.write_app("app", &with_another));
+    assert!(new.refuses("changes app later --once").contains("--rewound"));
 }
 
 #[test]

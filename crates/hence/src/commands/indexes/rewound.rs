@@ -1,6 +1,7 @@
 //! Streams after a restore, whose receivers may have changes that the cluster has lost.
 
 use anyhow::{Result, ensure};
+use hence_backup::Backup;
 use hence_causal::Time;
 use hence_wire::index::Stream;
 use hence_wire::level::{Level, Since};
@@ -10,6 +11,19 @@ use hence_wire::message::admin::Edit;
 use super::{Closing, build};
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::print;
+
+/// Adds the streams that the apps in the `map` of a `cut` have gained later, as their code may be deployed again.
+pub fn add_later_ones(backup: &Backup, map: &mut Map, cut: Time) {
+    let last = backup.last_map().inspect_err(|error| {
+        eprintln!("Empty the receivers of any streams that were first deployed after that date. They are not known, as {error}")
+    });
+    for (name, later) in last.ok().flatten().iter().flat_map(|it| &it.apps) {
+        let Some(app) = map.apps.get_mut(name) else { continue };
+        later
+            .streams()
+            .for_each(|stream| _ = app.retired.rewound_streams.0.entry(stream.into()).or_insert(cut));
+    }
+}
 
 /// Tells the operator what each one needs.
 pub fn announce(map: &Map) {

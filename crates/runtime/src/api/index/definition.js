@@ -20,6 +20,15 @@
     }
   };
 
+  /** A module that has yet to run has exports that cannot be read. @type {(value: any, key: string | symbol) => PropertyDescriptor | undefined} */
+  const descriptorOf = (value, key) => {
+    try {
+      return Object.getOwnPropertyDescriptor(value, key);
+    } catch {
+      return undefined;
+    }
+  };
+
   return (/** @type {unknown} */ root) => {
     /** @type {Map<unknown, number>} */
     const numbers = new Map([[globalThis, 0]]);
@@ -46,7 +55,7 @@
       else if (is(value, Date, "getTime")) lines.push(`${value.getTime()}`);
       else if (is(value, ArrayBuffer, "byteLength")) lines.push(new Uint8Array(value).join());
       for (const key of Reflect.ownKeys(value)) {
-        const { value: own, get } = Object.getOwnPropertyDescriptor(value, key) ?? {};
+        const { value: own, get } = descriptorOf(value, key) ?? {};
         lines.push(name(key), name(get ?? own));
       }
     }
