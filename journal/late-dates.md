@@ -59,6 +59,16 @@ The one return was a session that read its own past date while a concurrent late
 A key kept two dates, so a request that replaced two concurrent ones and missed a third could leave a replaced date in force. That is the seventh row of the table, and it failed 2 seeds of 200 in the simulation.
 From level 2 on a key keeps seven, and beyond that merges the two that lie closest (`lattice/src/dates.rs`). No key expires early for that, but with eight or more a replaced date can still count.
 
+It now prefers two of which the later date was also given later, as no snapshot can tell that they were merged. These are the trials, of 10,000, in which a replaced date counted.
+Each has random concurrent dates, and then an earlier one from a request with a random snapshot.
+
+| Dates, and the request's references to them | The closest two | Those in order first |
+|---|---|---|
+| 12, and none | 1,476 | 31 |
+| 12, and three | 4,235 | 3,362 |
+| 40, and none | 3,294 | 850 |
+| 40, and three | 4,636 | 2,751 |
+
 No fixed number is exact: a request may have seen any of the dates, and the answer is the latest of the rest. Keeping all is no way out. A key that is renewed 2,500 times a second would have 7,500 after a ledger's stall of 3 s, and a store keeps
 the key's life after each of those changes. Nor can such a request be refused, as neither it nor its ledger knows of the dates that it has missed.
 `lattice/tests/lives.rs` has the expected failure.

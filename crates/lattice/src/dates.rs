@@ -57,10 +57,14 @@ impl Dates {
     }
 
     /// Keeps [`MAX_DATES`], by merging the two that lie closest. The new one keeps its own stamp.
+    ///
+    /// It prefers two of which the later was also given later, as no snapshot can then tell that they were merged.
     pub fn fit(&mut self) {
         if self.all.len() > MAX_DATES {
             let pairs = self.all.windows(2).enumerate().filter(|(_, pair)| !pair.contains(&self.new));
-            let closest = pairs.min_by_key(|(_, pair)| pair[1].at.since(pair[0].at));
+            let closest = pairs.min_by_key(|(_, pair)| {
+                (pair[0].given_by.time() > pair[1].given_by.time(), pair[1].at.since(pair[0].at))
+            });
             self.merge(closest.expect("the new one is in two pairs at most").0);
         }
     }

@@ -174,6 +174,18 @@ fn the_latest_date_that_a_request_has_not_seen_counts_and_never_an_earlier_one()
 }
 
 #[test]
+fn a_snapshot_replaces_just_the_dates_that_it_has_among_many() {
+    let dates = Vec::from_iter((0..40).map(|place| 200 + place * 7919 % 701));
+    let mut life = Life::default();
+    dates.iter().zip(2..).for_each(|(&at, stamp)| _ = life.take(&renew(at), &origin(0, 1, stamp)));
+    for seen in 0..dates.len() {
+        let mut life = life;
+        life.take(&renew(100), &origin(1 + seen as u64, 50, 51));
+        assert_eq!(life.until().map(|it| it.0), dates[seen..].iter().max().copied(), "{seen}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "a replaced date counts")]
 fn known_issue_a_replaced_date_counts_if_its_replacement_missed_one_of_eight_concurrent_ones() {
     assert_eq!(end_after(&DATES, |place| place != 1), 150, "a replaced date counts");
