@@ -95,7 +95,7 @@ impl SharedRuns {
             while let Some(&id) = line.waiting.front() {
                 let is_closed = io.now() < line.closed_until;
                 let call = work.calls.get(&id);
-                if !is_closed && call.is_some_and(|call| remote.slow_lane_is_full_for(call, work)) {
+                if !is_closed && call.is_some_and(|call| remote.slow_lane_is_full_for(call, work, io.now())) {
                     break;
                 }
                 line.waiting.pop_front();

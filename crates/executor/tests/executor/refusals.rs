@@ -75,6 +75,22 @@ fn the_slow_lane_takes_a_few_calls_of_a_function_and_refuses_the_rest() {
     assert_eq!(flood(&mut executor, "spin", 12, io), [Resource::SlowLane; 8]);
 }
 
+/// The slow lane answers none.
+#[test]
+fn slow_callees_go_back_to_their_callers_once_a_queue_stands_in_the_slow_lane() {
+    let io = &mut Outbox::default();
+    let mut executor = start(APP, Limits { slice: Some(Duration::from_millis(2)), ..Limits::default() }, io);
+    let mut refusals_among = |ids: std::ops::Range<u64>| {
+        ids.for_each(|id| call(&mut executor, id, "spin", io));
+        connect_cache(&mut executor, io);
+        (0..50).for_each(|_| _ = executor.poll(io));
+        io.now = io.now + Duration::from_millis(600);
+        let is_refusal = |(_, message): &(_, Invoke)| matches!(message, Invoke::Return { returned: Err(Refusal::Overloaded(cause)), .. } if cause.resource == Resource::SlowLane);
+        io.sent.drain(..).filter(is_refusal).count()
+    };
+    assert_eq!([refusals_among(0..12), refusals_among(12..24)], [0, 12]);
+}
+
 #[test]
 fn requests_that_would_wait_long_for_the_thread_go_back_to_their_gateways() {
     let io = &mut Outbox::default();
