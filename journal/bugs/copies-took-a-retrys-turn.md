@@ -53,3 +53,12 @@ Equal queries with neither are still a lottery, as nothing in them differs.
 
 **Connections and addresses.** A query with neither now has its own seniority by its connection. A visitor's shared one is by address too, which matters behind HAProxy, as that gives each attempt a new key.
 The tests are `an_equal_query_with_no_token_or_key_leaves…` and `a_visitors_query_leaves…`. What stays are callers with the app's key that share connections, as `hence-check`'s do. Nothing in their requests differs.
+
+## Measured on a slower host
+
+`hence-check run --seed 1 --rooms 32 --pause-ms 2 --only 'gateways frozen,jump all wall clocks'` ran once, with an optimised build on four cores of a busy host. It kept every promise but progress: 2,139 of 61,459 calls waited over 15 s, and the longest 33 s.
+
+Nearly all were writes during the replays. Those cores ran 260 replays a second with few refusals, and 160 to 290 during the flood, when the checker and about 1,700 refusals a second shared them. With 2,100 clients waiting, the mean wait is then 10 s in any order.
+A client that backs off for a tenth of its wait and goes round three gateways adds the rest.
+
+What would help is to make a replay cheap. It runs its function again, on nine executors here, before its ledger tells it of the receipt. An executor could ask first when a key is old. That changes the path of every commit, and was not built.

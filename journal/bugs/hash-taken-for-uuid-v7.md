@@ -14,3 +14,5 @@ applied. The reference says to leave out the dashes.
 **Test.** `a_hash_that_is_no_uuid_v7_is_not_from_the_future`, in `executor/src/claim.rs`.
 
 An independent test attacked the fix on real processes.
+
+**Why the rest cannot be told apart.** Such a hash is, bit for bit, the key of a client whose clock is far ahead. If it were taken as undated, that client's retry after an hour would be applied again, where a UUIDv7 is promised 410. A refusal applies nothing.

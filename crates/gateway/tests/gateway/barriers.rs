@@ -299,3 +299,18 @@ fn calls_that_are_running_when_the_controllers_change_wait_for_the_next_lease() 
     rig.run(1500);
     assert!(rig.slowest(0..rig.calls.len()) > 300 * MILLISECOND);
 }
+
+/// The executor echoes each, so it holds 2 MiB.
+#[test]
+fn barriers_that_wait_to_be_cleared_count_towards_their_apps_memory() {
+    let (mut rig, arguments) = (Rig::new(1, MILLISECOND), format!("1{}", " ".repeat(1 << 20)));
+    let send = |rig: &mut Rig| {
+        let ticket = rig.send(hence_gateway::Call { arguments: &arguments, ..call("hide", None) });
+        rig.run(20);
+        rig.calls[ticket].status
+    };
+    assert_eq!((0..200).position(|_| send(&mut rig) == Some(429)), Some(128));
+    rig.set(&[0, 1, 2], |controller| controller.cleared = BARRIER);
+    rig.run(500);
+    assert_eq!(send(&mut rig), Some(200));
+}
