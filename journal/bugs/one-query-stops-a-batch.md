@@ -6,9 +6,9 @@
 
 **Cause.** Any refusal that may be retried failed the whole batch.
 
-**Fix.** That refusal is the query's own outcome, after two more tries on a warmer cache. So is a 504 after the whole limit on a request, unless more than two queries get one. Such a batch runs again every 5 s or so.
-A 504 after a shorter `Hence-Timeout` still fails the batch, as that is how a client learns to allow more.
+**Fix.** That refusal is the query's own outcome, after two more tries on a warmer cache. Such a batch runs again every 5 s or so.
+A 504 still fails the batch. It was first made the query's own too, if that had had the whole limit on a request. But the simulation then showed watchers errors that only a fault had caused, where they should go to another gateway.
 
-**Test.** `a_query_that_reads_too_much_or_runs_too_long_fails_only_itself`.
+**Test.** `a_query_that_reads_too_much_fails_only_itself`.
 
 **Cost.** Each of that client's results still waits for the failing query, as they are all of one snapshot.

@@ -121,8 +121,7 @@ impl Live {
         date: Time,
         now: Moment,
     ) -> Result<(), Problem> {
-        let mut wait =
-            Wait::new(Question::of(call, directory.map.settings.request_limit)?, directory, date, now)?;
+        let mut wait = Wait::new(Question::of(call)?, directory, date, now)?;
         let quota = self.quotas.entry(call.app.into()).or_default();
         let keys = if wait.question.wait.is_zero() { 0 } else { quota.entrance.keys_of(|| wait.hash(), now) };
         wait.hold(keys, quota)?;

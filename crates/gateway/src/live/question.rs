@@ -23,8 +23,6 @@ pub struct Question {
     pub queries: Vec<Query>,
     pub is_batch: bool,
     pub wait: Duration,
-    /// Whether its client allows a query less than the limit on a request.
-    pub is_hurried: bool,
     /// About the memory that it takes.
     pub bytes: usize,
 }
@@ -44,7 +42,7 @@ fn no_arguments<'a>() -> &'a RawValue {
 }
 
 impl Question {
-    pub fn of(call: Call<&str>, request_limit: Duration) -> Result<Question, Problem> {
+    pub fn of(call: Call<&str>) -> Result<Question, Problem> {
         let millis = call.wait.map_or(Some(0), |text| text.parse().ok().filter(|&it| it <= MAX_WAIT_MS));
         let millis =
             millis.ok_or(Problem::BadRequest("Hence-Wait must be 0 to 300,000 milliseconds, in digits"))?;
@@ -72,7 +70,6 @@ impl Question {
             bytes: call.bytes() + size_of_val(&queries[..]),
             queries,
             is_batch: call.is_batch,
-            is_hurried: timeout.is_some_and(|timeout| timeout < request_limit),
             wait: Duration::from_millis(millis.into()),
         })
     }

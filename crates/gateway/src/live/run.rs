@@ -21,8 +21,6 @@ use crate::{Problem, Response, Served};
 pub const MAX_RUNNING: usize = 16;
 /// For all of a batch together.
 const MAX_RESULT_BYTES: usize = 16 << 20;
-/// If more of its queries run out of time, the fault is probably not theirs.
-const MAX_TIMEOUTS: usize = 2;
 /// A query that has missed too many keys may find more of them cached. So a run tries such queries again, this often in all.
 const MAX_WARMER_TRIES: usize = 2;
 
@@ -47,7 +45,6 @@ pub struct Run {
     /// The queries that are to run again, and how many an overload has refused in all.
     refused: Vec<usize>,
     refusals: usize,
-    timeouts: usize,
     warmer_tries: usize,
     /// Each query that has an outcome which its client lacks, and that outcome's digest.
     changed: Vec<(usize, Response, String)>,
@@ -60,7 +57,7 @@ pub struct Run {
     pub is_torn: bool,
     /// It is torn because one found a key expired above its snapshot, where a renewal may lie.
     pub is_behind_dates: bool,
-    /// One of its queries read too much or ran too long, so no write will say when it no longer does.
+    /// One of its queries read too much, so no write will say when it no longer does.
     pub lacks_reads: bool,
     /// When the first of the keys that it read expires. No write will say so.
     pub expires: Option<Time>,
@@ -213,23 +210,15 @@ impl Run {
         }
     }
 
-    /// Whether a problem is one query's own, and so must not keep the others' results from their client.
+    /// Whether a problem is one query's own, and so must not keep the others' results from their client. To run out of time is
+    /// not, as a fault may have done that.
     fn takes_as_outcome(&mut self, problem: &Problem, question: &Question) -> bool {
-        let is_own = match problem {
-            _ if !problem.is_retryable() => return question.is_batch,
-            Problem::TooManyMisses(cpu) => {
-                self.stats.cpu += *cpu;
-                true
-            }
-            // A client that has allowed less than it might is to allow more.
-            Problem::TimedOut if !question.is_hurried => {
-                self.timeouts += 1;
-                self.timeouts <= MAX_TIMEOUTS
-            }
-            _ => false,
+        let Problem::TooManyMisses(cpu) = problem else {
+            return question.is_batch && !problem.is_retryable();
         };
-        self.lacks_reads |= is_own;
-        is_own && question.queries.len() > 1
+        self.stats.cpu += *cpu;
+        self.lacks_reads = true;
+        question.queries.len() > 1
     }
 
     fn count(&mut self, stats: Stats) {

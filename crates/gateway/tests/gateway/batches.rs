@@ -150,13 +150,8 @@ fn a_wait_that_has_found_no_room_for_its_keys_does_not_run_again_to_be_told_so()
 }
 
 #[test]
-fn a_query_that_reads_too_much_or_runs_too_long_fails_only_itself() {
-    for (batch, status) in [
-        (&[GREEDY, "1"][..], 200),
-        (&["1", STUCK], 200),
-        (&[GREEDY], 503),
-        (&["1", STUCK, STUCK, STUCK], 504),
-    ] {
+fn a_query_that_reads_too_much_fails_only_itself() {
+    for (batch, status) in [(&[GREEDY, "1"][..], 200), (&[GREEDY], 503), (&["1", STUCK], 504)] {
         let mut rig = Rig::new(1, Duration::ZERO);
         let ticket = send_batch(&mut rig, batch);
         rig.run(31_000);
