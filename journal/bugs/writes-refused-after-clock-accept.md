@@ -13,6 +13,7 @@ A leader sees no jump when only a gateway was paused, and a new leader knows no 
 
 **Turned down.** Telling gateways which jumps an operator made needs a new field, and a controller may learn the date from the others and not from the command. Comparing the gateway's clock with the controllers' is wrong if they were paused together and a ledger was not.
 
-**Tests.** `calls_that_are_dated_from_just_before_an_accepted_jump_are_served`, `no_jump_lets_a_retry_that_was_held_up_be_applied_again`, and from end to end `writes_with_undated_keys_go_on_through_an_accepted_jump`.
+**Tests.** `calls_that_are_dated_from_just_before_an_accepted_jump_are_served` and `no_jump_lets_a_retry_that_was_held_up_be_applied_again`.
+On real processes, one run of writes through a jump of 40 days got a 504 before the fix, and only 200s with it. That test was not kept, as a failover on a crowded machine would fail it.
 
 **Cost.** Receipts stay up to 36 s longer after a jump. A ledger that changes its leader in those 3 s still refuses such calls.

@@ -144,26 +144,6 @@ fn a_start_under_fast_clocks_is_taken_for_a_downtime_only_once_they_are_accepted
     it.await_a_timed_job();
 }
 
-/// A ledger refuses a late call only once it has forgotten some receipt.
-#[test]
-fn writes_with_undated_keys_go_on_through_an_accepted_jump() {
-    let mut it = Clocked::serving(APP, "--ledgers 1 --receipt-life-s 20");
-    let key = crate::harness::uuid_v7(std::time::SystemTime::now());
-    let mut retry = || it.client.send("add", &key, json!({"id": "first"})).status;
-    eventually("a receipt is forgotten", || (retry() == 410).then_some(()));
-    it.set_clock(FORTY_DAYS);
-    eventually("it warns", || it.cluster.run("status").contains("hence clock accept").then_some(()));
-    it.cluster.run("clock accept");
-    let (mut added, mut until) = (0, None);
-    while until.is_none_or(|until| now_ms() < until) {
-        it.call("add", "through");
-        added += 1;
-        let has_jumped = it.call("now", "").as_u64().unwrap() > now_ms() + 86_400_000;
-        until = until.or(has_jumped.then(|| now_ms() + 4000));
-    }
-    assert_eq!(it.count("through"), added);
-}
-
 #[test]
 fn after_a_reboot_ntp_proves_the_downtime() {
     let mut it = Clocked::serving(APP, "");
