@@ -21,11 +21,10 @@ use hence_wire::Address;
 use hence_wire::import::Phase;
 use hence_wire::map::{Map, Node, NodeId, Role};
 use hence_wire::message::admin::{Command, Edit, Reply, Status};
-use hence_wire::message::append::{Commit, Purpose};
 use hence_wire::message::read::Want;
 
 use super::export_date::LEDGERS_HEAR_WITHIN;
-use super::lost::{has_cleared, submit};
+use super::lost::{append_under, has_cleared};
 use super::scans::status_after_all_writes;
 use super::state::look_up;
 use crate::cluster::{Cluster, ask};
@@ -162,10 +161,7 @@ impl<'a> Conversion<'a> {
 
     /// Returns the time of the record, which follows the one at `last`.
     fn save(&self, writes: Vec<Write>, last: Time) -> Result<Time> {
-        // They replace more than they add, and the app could not even delete until they are saved.
-        let commit = Commit { upkeep: 0..writes.len(), writes, barrier: true, ..Commit::default() };
-        let guard = Hidden::Jobs.family(self.namespace).0.into();
-        submit(Some(guard), self.cluster, 0, Purpose::Commit(commit), last)
+        append_under(Some(Hidden::Jobs.family(self.namespace).0.into()), self.cluster, 0, writes, last)
     }
 
     /// The writes of each record that converts the expiries in these queues, which are all that their slots have.

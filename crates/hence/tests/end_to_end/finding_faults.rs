@@ -63,7 +63,10 @@ fn the_manuals_filter_finds_an_error_and_an_id_finds_every_line_of_a_long_one() 
             Some(succeeds(&mut command)).filter(|it| it.contains("(at index.ts:2)"))
         });
         // A call that is overdue also runs on another executor.
-        assert!(log.contains("say: error: first") && log.lines().count() % lines == 0, "{log}");
+        assert!(
+            log.contains("say: error: first") && (lines..=4 * lines).contains(&log.lines().count()),
+            "{log}"
+        );
         assert!(log.lines().all(|line| line.ends_with(&format!("[request {id}]"))), "{log}");
         assert_eq!(log.contains("bytes left out"), lines != 3, "{log}");
     }

@@ -360,12 +360,13 @@ fn top_counts_a_send_and_its_guarded_job_once() {
         mock.post(&mut client, id);
         responses(&cluster, &mut client, json!([id]));
     }
-    let top: Value = serde_json::from_str(&cluster.run("top sends --json")).unwrap();
     for function in ["ctx.send", "answered"] {
-        let row =
-            top["functions"].as_array().unwrap().iter().find(|row| row["function"] == function).unwrap();
+        let successes = eventually("all are counted", || {
+            let top: Value = serde_json::from_str(&cluster.run("top sends --json")).unwrap();
+            let row = top["functions"].as_array()?.iter().find(|row| row["function"] == function)?;
+            Some(row["calls"].as_u64()? - row["errors"].as_u64()?).filter(|&it| it >= 10)
+        });
         // On a slow machine a second store may ask for the same step.
-        let successes = row["calls"].as_u64().unwrap() - row["errors"].as_u64().unwrap();
-        assert!((10..20).contains(&successes), "{top}");
+        assert!(successes < 20, "{function} has {successes}");
     }
 }
