@@ -19,7 +19,9 @@
 | Uploaders | Served a second | Another route's median |
 |--:|--:|--:|
 | 4 | 109 | 16 ms |
-| 400 | 87, and 48 under a profiler | 14 and 16 ms |
+| 400 | 87, 48 under a profiler, and 24 beside a test run | 14, 16 and 21 ms |
 | 4,000 | 50 | 21 ms |
+
+So a flood still lowers the rate of uploads. Refused bodies are read and dropped on the same thread, and the uploaders took the same cores.
 
 **Cost.** An HTTP/1.1 connection is closed after a refusal by its head. The credential of a request of over 32 KiB is looked at once more.
