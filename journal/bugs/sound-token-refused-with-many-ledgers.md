@@ -14,7 +14,8 @@ A token is judged by its stubs only if it says that they are complete. It does n
 
 **Turned down.** One time for all traded references is enough only for seven ledgers, as they stop at different moments. Holding back a session's seventeenth write would stop writes that go on today.
 
-**Tests.** `a_session_that_wrote_on_as_twenty_ledgers_stopped_is_served` and `a_session_is_refused_if_any_of_its_writes_is_lost`, on random sessions. The fix was not tried on real processes.
+**Tests.** `a_session_that_wrote_on_as_twenty_ledgers_stopped_is_served` and `a_session_is_refused_if_any_of_its_writes_is_lost`, on random sessions.
+On real processes with nine ledgers, a session that wrote for 8 s after one had stopped got `lost_history` before the fix, and was served with it (one run each).
 
 **Cost.** Such a token has a new version, so stubs wait for level 2. In a cluster of over six ledgers, a session with over 15 writes above the frontier keeps fewer references, and its next read may wait a tick longer.
 

@@ -247,10 +247,12 @@ fn first_members_log(fleet: &Fleet) -> Option<hence_registry::wal::Log> {
 fn a_founding_begins_again_if_only_a_minority_has_heard_its_first_leader() {
     let fleet = Fleet::init("etcds", 3);
     let deaf = format!(r#"PATH=${{PATH#*:}} exec etcd "$@" --listen-client-urls=https://{}:0"#, host(0));
-    let mut members = vec![fleet.start_faulty_member(0, &deaf)];
+    let until_healed = format!(r#"rmdir "$0.tried" && [ ! -e "$0.healed" ] && {deaf}"#);
+    let mut members = vec![fleet.start_faulty_member(0, &until_healed)];
     members.extend((1..3).map(|machine| fleet.start("etcd", machine)));
     (1..3).for_each(|machine| drop(fleet.ask_etcd(machine, "get key")));
     eventually("the first has a leader's entry", || first_members_log(&fleet).filter(|log| log.last.0 > 1));
+    std::fs::write(fleet.cluster.scratch.path().join("faulty-0/etcd.healed"), "").unwrap();
     empty_all_but_the_first(&fleet, &mut members);
     (0..3).for_each(|machine| drop(fleet.ask_etcd(machine, "put key value")));
 }
