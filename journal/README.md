@@ -21,6 +21,7 @@ Begin with the first two.
 | [lost-histories](lost-histories.md) | How tokens and nodes show that every disk has gone back |
 | [erasing-and-sending](erasing-and-sending.md) | Clears, expiry, requests to the outside and migrations |
 | [expiry-in-values](expiry-in-values.md) | Dates as a part of values, judged at the request's time |
+| [checks-of-dates-and-deploys](checks-of-dates-and-deploys.md) | Standing checks of expiry, ordered feeds, gained guards and retired keys, and what each caught |
 | [writes-that-race-an-end](writes-that-race-an-end.md) | Why a write that races a clear may carry old data on |
 | [late-dates](late-dates.md) | What becomes of a request that crosses a key's date, so that expired data never comes back |
 | [fences-and-old-expiries](fences-and-old-expiries.md) | How late a run may be saved, and how earlier releases' expiries are converted |

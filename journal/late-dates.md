@@ -52,7 +52,7 @@ The one return was a session that read its own past date while a concurrent late
 ## What cannot be had
 
 - **A date that a request did not see, and that had passed when it began.** Its write is either dropped or begins the next life with what it read. The guide promises that the next write begins the key anew, so we keep it, as in a race with a delete. A guard or `retire` settles such a race.
-- **A call on keys that expire more often than a commit takes.** It must be saved between two of their dates, unless something holds the keys. It gets 504.
+- **A call on keys that expire more often than a commit takes.** It must be saved between two of their dates, unless something holds the keys. It gets 504. `sim/src/overload/dense_dates.rs` has the expected failure.
 
 ## What remains
 

@@ -92,3 +92,11 @@ fn chance_is_refused_if_the_function_holds_or_names_it_and_otherwise_hides_no_ch
     assert_eq!(index(1, ""), index(1, OTHER_CODE));
     assert_ne!(index(1, ""), index(2, ""));
 }
+
+#[test]
+#[should_panic(expected = "the index counts as unchanged")]
+fn known_issue_a_global_behind_a_disguised_function_constructor_hides_from_a_deploy() {
+    let used = "zone.at['constr' + 'uctor']('return rate_' + zone)()";
+    let index = |least| index("globalThis.rate_a = LEAST", used, least, "").unwrap();
+    assert!(index(1) != index(2), "the index counts as unchanged");
+}

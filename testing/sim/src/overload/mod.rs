@@ -6,6 +6,7 @@
 
 mod claimed_sends;
 mod commits;
+mod dense_dates;
 mod guard_changes;
 mod lagging_caches;
 mod large_responses;
