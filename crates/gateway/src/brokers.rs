@@ -125,6 +125,9 @@ impl Brokers {
     /// Tells brokers how it stands, and asks one for a lease if that `is_wanted`.
     pub fn speak(&mut self, standing: Standing, is_wanted: bool, now: Moment, io: &mut dyn Io) {
         self.renewed = is_wanted.then(|| self.renewed.unwrap_or(now));
+        // So the first lease after a cut is a long one, while connections are made again and the cache catches up.
+        self.granted = self.granted.filter(|_| is_wanted);
+        self.granted.into_iter().for_each(|asked| self.length.note_need(now.since(asked), now));
         let length = self.length.wanted();
         if self.renewed.is_some_and(|renewed| now >= renewed.max(self.turned) + length / 3) {
             self.turn(now);

@@ -29,7 +29,7 @@ impl LeaseLength {
         self.shortest
     }
 
-    /// Takes the time from one granted request until the next grant came.
+    /// Takes the time from one granted request until the next grant came, or until now if none has.
     pub fn note_need(&mut self, needed: Duration, now: Moment) {
         let window = now.0 / WINDOW.as_micros() as u64;
         match window - std::mem::replace(&mut self.window, window) {
@@ -37,8 +37,8 @@ impl LeaseLength {
             1 => self.needed = [Duration::ZERO, self.needed[0]],
             _ => self.needed = Default::default(),
         }
-        // A turn to another broker takes less than the first, and no lease would have lasted for more than the second.
-        if (self.shortest * 3 / 5..self.longest).contains(&needed) {
+        // A turn to another broker takes less than this.
+        if needed >= self.shortest * 3 / 5 {
             self.needed[0] = self.needed[0].max(needed);
         }
     }

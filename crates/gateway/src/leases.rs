@@ -366,6 +366,13 @@ impl Leases {
         self.floor(now).is_none() && self.until.moment > Moment(0) && now < self.until.moment + within
     }
 
+    /// Whether its lease has lapsed for this long, and most controllers have granted it nothing meanwhile, in any term.
+    pub fn is_cut_off(&self, span: Duration, now: Moment) -> bool {
+        let is_long_over = |until: End| now >= until.moment + span;
+        let silent = || self.controllers.values().filter(|granted| is_long_over(granted.until)).count();
+        is_long_over(self.until) && 2 * silent() >= self.controllers.len()
+    }
+
     /// No gateway will start a request below this.
     pub fn cleared(&self) -> Time {
         self.cleared

@@ -314,3 +314,15 @@ fn barriers_that_wait_to_be_cleared_count_towards_their_apps_memory() {
     rig.run(500);
     assert_eq!(send(&mut rig), Some(200));
 }
+
+#[test]
+fn a_gateway_that_is_cut_off_gives_up_its_barriers_as_soon_as_its_other_calls() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    let hide = rig.send(call("hide", None));
+    rig.run(100);
+    rig.world.isolate(&[rig.world.host_of(rig.gateway)]);
+    rig.run(2000);
+    assert_eq!(rig.calls[hide].status, None);
+    rig.run(600);
+    assert_eq!((rig.calls[hide].status, rig.last_problem), (Some(503), Some(Problem::NoLease)));
+}

@@ -328,6 +328,26 @@ fn hosts_that_keep_stalling_keep_their_brokered_leases_and_get_short_ones_again_
 }
 
 #[test]
+fn gateways_that_were_cut_off_come_back_with_leases_that_outlast_a_stall() {
+    with_stack(|| {
+        let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered, 0.0);
+        let zone = Vec::from_iter(evening.serving.iter().map(|guest| guest.host).take(4));
+        evening.fleet.world.isolate(&zone);
+        evening.run_for(5 * SECOND);
+        evening.fleet.world.heal();
+        evening.wait_until_all_serve();
+        evening.run_for(2 * SECOND);
+        let stall = evening.measure("Those stall for 600 ms", |evening| {
+            zone.iter().for_each(|&host| evening.fleet.world.pause(host));
+            evening.run_for(SECOND * 6 / 10);
+            zone.iter().for_each(|&host| evening.fleet.world.resume(host));
+            evening.run_for(2 * SECOND);
+        });
+        assert_eq!(stall.lapses, 0, "{stall:?}");
+    });
+}
+
+#[test]
 fn controllers_that_keep_stalling_end_brokered_leases_only_the_first_time() {
     with_stack(|| {
         let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered, 0.0);
