@@ -52,8 +52,11 @@ impl Rig {
     fn write(&mut self, steps: usize) -> Time {
         let mut step = |_| {
             let (family, ids) = (self.keys[0].family, self.keys.iter().map(|key| key.id.clone()).collect());
-            let op =
-                if family.kind() == Kind::Counter { Op::Add(Count(1)) } else { Op::Assign(Some("1".into())) };
+            let op = match family.kind() {
+                Kind::Counter => Op::Add(Count(1)),
+                Kind::Set => Op::Insert("dee".into()),
+                _ => Op::Assign(Some("1".into())),
+            };
             let time = self.cluster.submit(vec![Write { family, op, ids }]);
             self.cluster.world.run_for(STEP);
             time
@@ -92,6 +95,18 @@ fn one_slow_fetch_caches_every_key_and_other_reads_wait_for_it() {
     assert_eq!(rig.fetched.take(), [first].into());
     rig.write(30);
     assert_eq!(rig.cached_at(rig.frontier()), KEYS);
+}
+
+#[test]
+fn a_wide_read_does_not_wait_for_a_fetch_of_other_members() {
+    let mut rig = Rig::new(Kind::Set);
+    rig.delay(Role::Store, 30 * STEP);
+    for user in ["ada", "bob", "cy"] {
+        let wants = Vec::from_iter(rig.keys.iter().map(|key| (key, Selector::Element(user.into()))));
+        rig.cluster.begin_read(rig.frontier(), &wants);
+        rig.write(3);
+    }
+    assert_eq!(rig.fetched.take().len(), 3);
 }
 
 #[test]
