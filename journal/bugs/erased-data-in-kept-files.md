@@ -29,3 +29,13 @@ The cost is that an operator has a day (six hours, for a ledger) to copy such fi
 
 Only of one that an operator has given up. A ledger's damaged file keeps its name, and is read again, until its replica is whole (`tend_damage`). That takes a copy from another member, or `hence ledger recover`, or the setting `--recover-after-s`, which gives that order in advance. Only then does the time begin.
 A store's time begins with `hence storage delete`, and stands still while any of its ids is lost. This is by reading the code.
+
+## A store now keeps the room to rewrite its largest key
+
+Writes alone could bring a store to 75% with one key, which then never fitted in the other 25%. A store now finds its largest id from its tables' footers, and lowers its capacity so that it is full while that id can still be written again, with a twentieth of the disk to spare.
+`a_store_that_one_key_fills_keeps_the_room_to_purge_it` grows one map until the stores are full, and then deletes a field.
+
+**Cost.** A key of over a fifth of the disk makes a store full sooner, and at 47% if it is alone there. A store that is already past that refuses writes once it is upgraded, until it has more room.
+
+**What is left** needs a disk that something else has filled, or that an earlier release had. Two cures were designed and not built, as each changes a table in place, so that a crash or a reader in between could lose rows.
+One zeroes dead rows within their blocks, and must also mend the index and the footer, which have some of their names. The other moves a table's tail into a run of its own and cuts the file short.

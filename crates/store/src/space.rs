@@ -1,6 +1,9 @@
 //! How full the store's disk is. Placement goes by this, and so does the store: one that is full
 //! copies only what it lacks as a replica, and sweeps out ranges that have left before it does anything else.
 //!
+//! A merge cannot stop within an id, and deleted data leaves an id's files only by a merge. **So a store is also full once it has
+//! only just the room to write its largest id again.**
+//!
 //! Something else may fill the disk at any time. A write that does not fit is dropped and tried
 //! again, and the store answers meanwhile from its rows and the records in memory.
 
@@ -17,6 +20,10 @@ use crate::workers::{Done, Lane, Workers};
 /// The time between a write that found the disk full and the next try.
 pub const RETRY_WHEN_FULL: Duration = Duration::from_secs(1);
 const MEASURE_EVERY: Duration = Duration::from_millis(500);
+/// A table of less than this part of the disk adds too little to an id to matter.
+const SMALL_TABLE_SHARE: u64 = 1024;
+/// A large id takes a store no further than this share. It still takes deletes and repairs there.
+const MAX_SHARE_FOR_AN_ID: f64 = 0.8;
 
 /// The disk at one moment.
 #[derive(Clone, Copy)]
@@ -26,6 +33,7 @@ pub struct Measurement {
     free: u64,
     /// The bytes of all files, if some were kept for rows that are set aside.
     with_set_aside: Option<u64>,
+    largest_id: u64,
 }
 
 impl Measurement {
@@ -35,13 +43,21 @@ impl Measurement {
         let with_set_aside = all.filter(|_| !version.set_aside_files().is_empty());
         // Copies that are under way would otherwise count twice once they are committed.
         let files = all.filter(|_| with_set_aside.is_none()).unwrap_or(version.file_bytes);
-        Ok(Measurement { files, free: engine.free_bytes()?, with_set_aside })
+        let free = engine.free_bytes()?;
+        let largest_id = version.largest_id_bytes((files + free) / SMALL_TABLE_SHARE);
+        Ok(Measurement { files, free, with_set_aside, largest_id })
     }
 
     /// What the files in use could grow to, now that they take `files`. Those that were set aside come back into use
     /// without taking any of what was free.
     fn capacity(self, files: u64) -> u64 {
         self.free + if self.with_set_aside.is_some() { self.files.max(files) } else { self.files }
+    }
+
+    /// Lowers a capacity, if the largest id could not be rewritten in what that leaves free when the store is full.
+    fn leaving_room_to_rewrite(self, capacity: u64, used: u64) -> u64 {
+        let most = Space::REPAIR_LIMIT * capacity as f64 - self.largest_id as f64;
+        capacity.min((most / Space::FULL).max(used as f64 / MAX_SHARE_FOR_AN_ID) as u64)
     }
 
     /// The bytes that are left out of that capacity, for files that are set aside and copies that will replace them.
@@ -97,6 +113,7 @@ impl DiskSpace {
         let files = replica.map_or(0, |replica| replica.engine().version().file_bytes);
         self.set_aside = self.measurement?.set_aside(files);
         let mut capacity = self.measurement?.capacity(files).saturating_sub(settings.disk_reserve_bytes);
+        capacity = self.measurement?.leaving_room_to_rewrite(capacity, used);
         if settings.store_disk_bytes > 0 {
             capacity = capacity.min(settings.store_disk_bytes);
         }

@@ -201,8 +201,8 @@ fn rosters(version: &Version) -> BTreeMap<u64, Roster> {
         for (&number, table) in &tables {
             let mut roster = lock(&table.roster);
             *roster = roster.take().filter(|roster| tables.len() == 1 && roster.ids() <= room);
-            room -= roster.as_ref().map_or(0, Roster::ids);
-            rosters.extend(roster.clone().map(|roster| (number, roster)));
+            room -= roster.as_deref().map_or(0, Roster::ids);
+            rosters.extend(roster.as_deref().map(|roster| (number, roster.clone())));
         }
     }
     rosters

@@ -201,6 +201,18 @@ impl Version {
         tables
     }
 
+    /// About the bytes of the rows of its largest id, which is what a step of a merge may have to write. It leaves out
+    /// tables of under `min_bytes`, and those in which that id has less than half.
+    pub fn largest_id_bytes(&self, min_bytes: u64) -> u64 {
+        let mut places = BTreeMap::<Place, u64>::new();
+        for Slice { table, span, .. } in self.slices().filter(|it| it.table.file.handle.length() >= min_bytes)
+        {
+            let (place, bytes) = table.middle_place();
+            *places.entry(place).or_default() += if span.contains(place) { bytes } else { 0 };
+        }
+        places.into_values().max().unwrap_or(0)
+    }
+
     /// The numbers of the tables that have lost some of their places, and so may hold rows that are dead.
     pub fn cut_tables(&self) -> BTreeSet<u64> {
         let mut lost = BTreeMap::new();

@@ -38,7 +38,9 @@ pub struct RunWriter {
 
 struct TableWriter {
     file: Appender,
+    /// Its lists are filled in at the end.
     footer: Footer,
+    segments: Vec<SegmentHandle>,
     roster: Roster,
     filter: FilterBuilder,
     segment: SegmentBuilder,
@@ -185,6 +187,7 @@ impl RunWriter {
             let file = Arc::new(blobs.finish()?);
             table.referred.insert(file.number(), (file.clone(), file.handle.length()));
         }
+        table.footer.segments = table.segments.into();
         table.footer.blobs = table.referred.iter().map(|(&number, (_, bytes))| (number, *bytes)).collect();
         let offset = table.file.end();
         put_twice(&mut table.file.buffer, &(&table.footer, &table.footer.dated), offset, self.sizes.sector);
@@ -220,15 +223,15 @@ impl RunWriter {
 
 impl TableWriter {
     fn new(file: Appender) -> TableWriter {
-        let (footer, roster, filter, segment, block, blobs, referred) = Default::default();
-        TableWriter { file, footer, roster, filter, segment, block, blobs, referred }
+        let (footer, segments, roster, filter, segment, block, blobs, referred) = Default::default();
+        TableWriter { file, footer, segments, roster, filter, segment, block, blobs, referred }
     }
 
     fn end_block(&mut self, encoder: &mut BlockEncoder) -> Result<()> {
         let (start, _) = self.block.take().expect("a table that is being written has a block begun");
         let offset = self.file.offset(start);
         end_frame(&mut self.file.buffer, start, offset);
-        let blocks_offset = self.footer.segments.last().map_or(0, |previous| previous.extent.end);
+        let blocks_offset = self.segments.last().map_or(0, |previous| previous.extent.end);
         self.segment.end_block(self.file.end() - blocks_offset, encoder.last());
         encoder.restart();
         self.file.flush_if_full()
@@ -243,7 +246,7 @@ impl TableWriter {
         postcard::to_io(&segment, &mut self.file.buffer).expect("a Vec takes every write");
         end_frame(&mut self.file.buffer, start, offset);
         let split = split.map(|encoder| Box::new(encoder.last().clone()));
-        self.footer.segments.push(SegmentHandle {
+        self.segments.push(SegmentHandle {
             places,
             split,
             extent: offset..self.file.end(),

@@ -30,7 +30,7 @@ const FEED_KEEP: u64 = 20;
 /// A value is written by its fold and once for each of about four tiers, with its key and the index.
 const MAX_AMPLIFICATION: u64 = 6;
 /// What the simulation takes apart from the stores' indexes: their history, the ledger, the controller and their messages.
-const MAX_OTHER_MEMORY: u64 = (1 << 20) + (8 << 10);
+const MAX_OTHER_MEMORY: u64 = 1 << 20;
 
 /// Makes writes, and knows how many bytes of values they carry and how many of those are live.
 struct Workload {

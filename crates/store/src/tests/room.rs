@@ -603,3 +603,37 @@ fn overwrites_that_are_still_in_memory_do_not_fill_a_disk_and_other_writes_do() 
     assert!(!fills_up_with(3));
     assert!(fills_up_with(150));
 }
+
+#[test]
+fn a_store_that_one_key_fills_keeps_the_room_to_purge_it() {
+    let mut cluster = Cluster::new(1, 3, 3);
+    cluster.set(Settings { disk_reserve_bytes: 0, ..cluster.map().settings });
+    cluster.with_ledger(|ledger| ledger.is_idle = true);
+    cluster.run(seconds(2));
+    (0..3).for_each(|store| resize(&mut cluster, store, |bytes| bytes + (1 << 20)));
+    let family = hence_lattice::Family::new("test", "large", Kind::Map);
+    let put = |field: String, value: Option<&str>| Write {
+        family,
+        op: Op::AssignField(field.into(), value.map(Into::into)),
+        ids: ["large".into()].into(),
+    };
+    let publish = |cluster: &mut Cluster, writes| {
+        cluster.with_ledger(|ledger| ledger.extra_writes = writes);
+        cluster.world.run_for(Duration::from_millis(500));
+    };
+    publish(&mut cluster, vec![put("secret".into(), Some("1"))]);
+    for round in 0.. {
+        publish(&mut cluster, (0..40).map(|at| put(format!("{round}/{at:0100}"), Some("1"))).collect());
+        if is_any_full(&mut cluster) {
+            break;
+        }
+    }
+    assert!(cluster.stores.iter().all(|(_, disk)| disk.holds(b"secret") && disk.bytes() > 400 << 10));
+    publish(&mut cluster, vec![put("secret".into(), None)]);
+    cluster.world.run_for(cluster.map().settings.purge_after);
+    assert!(
+        !cluster.stores.iter().any(|(_, disk)| disk.holds(b"secret")),
+        "a deleted field stays: {:?}",
+        Vec::from_iter(cluster.stores.iter().map(|it| (it.1.bytes(), it.1.names().len())))
+    );
+}
