@@ -13,6 +13,11 @@ pub fn compare(a: &[u8], b: &[u8]) -> Ordering {
             return a.get(at).cmp(&b.get(at));
         }
     }
+    // Scores and times are mostly whole numbers, which a double holds exactly, and JSON gives no leading zeroes.
+    let is_whole = |json: &[u8]| (1..=15).contains(&json.len()) && json.iter().all(u8::is_ascii_digit);
+    if is_whole(a) && is_whole(b) {
+        return (a.len(), a).cmp(&(b.len(), b));
+    }
     Rank::of(a).cmp(&Rank::of(b)).then_with(|| a.cmp(b))
 }
 
