@@ -18,3 +18,6 @@ That breaks no promise: such a machine is a slow one, its calls go to others, an
 With a release build and one serving machine on a crowded host, ten clients read 55 MB at a time. All 103 reads were answered. With that machine stopped for 10 ms in every 20, 3 of 56 got 503, which says to retry.
 
 **An independent check** ran 200 seeds of the simulation with the limit at one byte, so that nearly every fetch and answer waited for its own turn. All passed.
+
+**A failed attempt.** An executor was made to wait twice as long as its server's last silence, once two silences within 10 s had ended by themselves. In `known_issue_large_reads_fail_if…` 3 reads still failed, against 7, whether it waited up to 1 s or 2.
+It would also have slowed the failover from a server that really freezes after two stalls, so it was taken out.

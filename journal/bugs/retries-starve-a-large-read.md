@@ -14,6 +14,27 @@ With a try every 150 ms after a stall, each a second's work for six stores, 2 of
 
 **Cost.** There is a new message, `Read::Cancel`. Up to two thirds of a long read now cross zones, and warm three stores' memory in place of one's. Not measured.
 
-**What stays.** Seed 42000336 of the guards' series at 15dd581e, one of 800, failed in the same way. After a full restart, the dispatchers' search for jobs took about half of each slow store's time for over 20 s.
+**It came back.** Seed 42000336 of the guards' series at 15dd581e, one of 800, failed in the same way. After a full restart, the dispatchers' search for jobs took about half of each slow store's time for over 20 s.
 Tries then came faster than the stores could read for them. A fetch lasts 3 s though its request had 700 ms, and a cache of 1 KiB kept nothing of it. So each new try queued for 1.7 to 3 s behind those that had ended.
-To end a fetch with its request would mend that, but would starve a read whose retry needs the cache that its first try fills. That was not tried. `known_issue_tries_of_a_large_cold_read…` is the scripted form.
+To end a fetch with its request would mend that, but would starve a read whose retry needs the cache that its first try fills.
+
+## Wide fetches take turns
+
+The same collapse showed on real processes, with 200 merges a second of 5,000 busy feeds on three cores. Even with the stores' memory bounded, 1,819 got 503 and 32 were answered in a minute, and another app had 47 reads answered.
+A gateway's window is never narrower than about eight calls, and here each is a third of a second of work.
+
+So a cache server now bounds each function's wide fetches (`cache-server/wide_turns`). That load then had 110 answered, 11,881 refused with 429 and 9 with 503, and the other app had 119 answered and one 503. Those are single runs on a crowded host, before the last step below.
+
+| Step | Tries answered a second, of 30, at slow stores | Five tries a second after a stall |
+|---|---|---|
+| Before | None | All answered |
+| A bound, with the newest first | None | Not looked at |
+| And a pause after a fetch that queued | About 1 | 7 of 12 failed |
+| And stale reads are refused | About 1 | 2 of 12 failed |
+| And equal reads share an answer | About 9 | 3 of 12 failed |
+| And no pause unless four wait | About 8 | All answered |
+| As it is: the oldest has every other turn, and a slow fetch counts only after one that queued | About 3 | All answered |
+
+**Tests.** `tries_of_a_large_cold_read_do_not_starve_each_other_at_slow_stores`, and `a_function_waits_for_its_own_wide_fetches…`.
+
+**Cost.** One function has at most 8,192 keys of wide fetches under way at a machine, or one fetch if they are slow, though the stores may have room for more.

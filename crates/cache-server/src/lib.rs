@@ -20,6 +20,7 @@ mod nearest;
 mod server;
 mod waits;
 mod wide_reads;
+mod wide_turns;
 
 pub use memory::Memory;
 pub use server::CacheServer;

@@ -57,3 +57,10 @@ impl WideFetches {
         sample(wants).filter(would_wait).count() >= SAMPLE / 4
     }
 }
+
+/// Whether the cache seems to lack more than `count` of these wants.
+pub fn lacks_more_than(count: usize, wants: &[Want], snapshot: Time, cache: &Cache) -> bool {
+    let step = wants.len().div_ceil(SAMPLE);
+    wants.len() > count
+        && wants.iter().step_by(step).filter(|it| !cache.answers(it, snapshot)).count() * step > count
+}

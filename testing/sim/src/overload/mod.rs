@@ -258,8 +258,7 @@ fn a_large_cold_read_is_answered_though_its_tries_overlap() {
 
 /// More such tries, at stores that are half as quick. One alone is answered.
 #[test]
-#[should_panic(expected = "the stores are busy with tries that have ended")]
-fn known_issue_tries_of_a_large_cold_read_starve_each_other_at_slow_stores() {
+fn tries_of_a_large_cold_read_do_not_starve_each_other_at_slow_stores() {
     let mut rig = Rig::with_plan(NEAR, |plan| {
         (plan.settings.request_limit, plan.settings.cache_bytes) = (700 * MILLISECOND, Some(16 << 10));
         plan.key_cost *= 2;
