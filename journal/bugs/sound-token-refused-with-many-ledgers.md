@@ -12,6 +12,9 @@ The gateway makes room for them before a mutation runs, because a trade afterwar
 **Why it is safe.** All that a session has read is at or below its token's frontier, or is a reference. A ledger's log that has a record has all its earlier ones, so the newest of each ledger is enough.
 A token is judged by its stubs only if it says that they are complete. It does not if its snapshot came from anything but its own references, if it came from a token without stubs whose snapshot is still above the frontier, or if they do not fit. It is then judged as before.
 
+**A fault in the first version.** An independent test retried a write after 20 later ones. Its record was below the snapshot, so it got no stub, and the token was served on images that lacked it.
+Stubs now count as complete only in the answer to a new write (`a_late_retrys_token_does_not_outlast_its_write`).
+
 **Turned down.** One time for all traded references is enough only for seven ledgers, as they stop at different moments. Holding back a session's seventeenth write would stop writes that go on today.
 
 **Tests.** `a_session_that_wrote_on_as_twenty_ledgers_stopped_is_served` and `a_session_is_refused_if_any_of_its_writes_is_lost`, on random sessions.
@@ -19,4 +22,4 @@ On real processes with nine ledgers, a session that wrote for 8 s after one had 
 
 **Cost.** Such a token has a new version, so stubs wait for level 2. In a cluster of over six ledgers, a session with over 15 writes above the frontier keeps fewer references, and its next read may wait a tick longer.
 
-**What is left.** Stubs for more than 15 ledgers do not fit (`known_issue_a_sound_token_that_needs_more_stubs_than_fit_is_refused`), and a busy guard's chain trades references that the gateway never sees.
+**What is left.** Stubs for more than 15 ledgers do not fit (`known_issue_a_sound_token_that_needs_more_stubs_than_fit_is_refused`), and a busy guard's chain trades references that the gateway never sees. A session is also judged as before once it has had an answer with no new record, such as a retry's, while the frontier stood still.

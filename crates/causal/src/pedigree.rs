@@ -53,9 +53,10 @@ impl Pedigree {
         *bound = snapshot.max(*bound);
     }
 
-    /// Whether trading the references so far could have led to this snapshot.
-    pub(crate) fn explains(&self, snapshot: Time) -> bool {
-        snapshot <= self.traded_through
+    /// Whether an answer's view is the session's own with a new record on top. Any other may hide records below its snapshot:
+    /// those that the request has traded, or the one that a late retry was told of.
+    pub(crate) fn explains(&self, view: &View) -> bool {
+        view.snapshot() <= self.traded_through && self.traded_through < view.ceiling()
     }
 
     /// The stubs of a token for `view`. `None` if it needs none, or they are not all known.

@@ -104,8 +104,7 @@ impl Signer {
     /// Appends the token for `view`, read at `time`: 48 characters, 4 for each listed ledger that has lately written, and 11 for each reference.
     pub fn sign_after(&self, pedigree: impl Into<Pedigree>, view: &View, time: Time, token: &mut String) {
         let mut pedigree = pedigree.into();
-        // The session's own references do not explain this snapshot, so the request has traded others.
-        if !pedigree.explains(view.snapshot()) {
+        if !pedigree.explains(view) {
             pedigree.include_snapshot(view.snapshot(), false);
         }
         view.references().iter().for_each(|&stamp| pedigree.include(stamp));
@@ -356,6 +355,18 @@ mod tests {
             assert_eq!(signer.read(token.as_bytes()).unwrap().seen, view);
         }
         (token, lasts)
+    }
+
+    /// The retried write was saved by the last ledger at 15, and its first answer never came.
+    #[test]
+    fn a_late_retrys_token_does_not_outlast_its_write() {
+        let (signer, mut retried) = (signer_before(), String::new());
+        let (token, lasts) = write_in_turn(&signer, &[1; 20], 7);
+        let (Session { mut view, .. }, pedigree) = signer.read_all(token.as_bytes()).unwrap();
+        view.include(Stamp::new(Time(15), 6));
+        signer.sign_after(pedigree, &view, Time::ZERO, &mut retried);
+        assert!(signer_after(&lasts).read(token.as_bytes()).is_ok());
+        assert_eq!(signer_after(&lasts).read(retried.as_bytes()), Err(BadToken::Lost));
     }
 
     #[test]
