@@ -239,7 +239,12 @@ fn a_restore_does_without_receipts_that_have_expired_since_it_began() {
     };
     write();
     cluster.run("backup start backup --keep-s 12 --renew-s 1");
-    let early = files_in(&cluster.backup_folder().join("receipts")).remove(0);
+    let receipts = cluster.backup_folder().join("receipts");
+    // The first write's receipt may have expired before the backup began.
+    let early = eventually("the backup has a receipt", || {
+        write();
+        receipts.exists().then(|| files_in(&receipts))?.into_iter().next()
+    });
     (0..50).for_each(|_| write());
     let backup = Backup::open(Arc::new(Folder::new(cluster.backup_folder()))).unwrap();
     let plan = backup.plan(backup.head().time, &Span::ALL.into()).unwrap();

@@ -60,7 +60,7 @@ fn the_audit_catches_an_app_that_counts_nothing() {
 #[test]
 fn a_merge_shows_how_many_drivers_kept_the_limits() {
     let cluster = loaded();
-    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 15;
     let reports =
         [0, 1].map(|index| cluster.scratch.path().join(format!("{index}.run")).display().to_string());
     std::thread::scope(|scope| {
@@ -81,7 +81,7 @@ fn a_merge_shows_how_many_drivers_kept_the_limits() {
 fn drivers_run_only_if_they_start_together() {
     let cluster = loaded();
     let both = |apart: u64, run: fn(&mut std::process::Command) -> String| {
-        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
+        let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 15;
         let mut drivers = [0, 1].map(|index| {
             let start = start + index * apart;
             cluster.command(&format!("bench run {SMALL} --no-limits --driver {index}/2 --start-at {start}"))

@@ -4,7 +4,7 @@ use std::thread::JoinHandle;
 
 use serde_json::json;
 
-use crate::harness::{Answer, Client, Cluster, eventually};
+use crate::harness::{Answer, Client, Cluster, eventually, succeeds};
 
 const APP: &str = include_str!("../apps/handles/index.ts");
 
@@ -36,6 +36,11 @@ fn a_call_is_not_run_again_by_code_that_would_not_let_it_in() {
         matches!(status, 200 | 404 | 503) && !cluster.run("logs handles").contains("new code"),
         "{status}"
     );
+    if status == 404 {
+        let claim = ["computed", r#"{"handle": "a", "user": "bob"}"#];
+        let is_free = succeeds(cluster.command("call handles --internal").args(claim));
+        assert_eq!(is_free, "true", "a 404 has applied nothing");
+    }
 }
 
 #[test]

@@ -184,6 +184,7 @@ impl<'m> Timeline<'m> {
         self.fates[place].shown_until <= Some(at)
             || (0..self.siblings(place).start).any(was_kept)
                 && self.missed(place).any(|it| self.date(it) > Some(at))
+                && self.end_of_what_it_saw(place).is_none_or(|(end, _)| end > self.saved(place))
             || (0..self.edits.len()).any(|it| self.date(it) > Some(at) && self.now(it) < at)
             || self.missed(place).any(|it| self.date(it).is_none_or(|other| other <= self.now(place)))
     }
