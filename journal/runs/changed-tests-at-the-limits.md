@@ -61,3 +61,6 @@ The checker has the reviewer's remedy, and passed 120 seeds of `--focus dates` w
 Three older tests failed in a trial of CI at low priority on a very crowded machine. Two of the benchmark's gave their drivers 5 s to prepare, and now give 15. One of backups took for granted that
 a receipt with a life of 2 s would reach the backup, and now waits for one. Two more failed there, at limits of 30 s and more that they otherwise meet with much room, and were left:
 `strangers_streams_that_fill_the_buffers…` takes 1 s, and `each_of_100_000_jobs…` takes 22.
+
+`the_callers_of_a_slow_memo…` gets a 503 when three copies of its cluster share two cores, in a development build, which is half as fast as a release. Release builds from before and after the fixes
+passed there in 5 to 25 s. It now runs alone, as other tests of long calls do.
