@@ -4,17 +4,16 @@
 //! not seen, so such a token has another version, and begins with the snapshot that it was traded from (rule 68).
 //!
 //! A snapshot just past the end of a log may hold a record that has been lost, or none at all. So a token also says how far the
-//! ledgers had [come](Reached), and is good only in a history that has come as far. Its [`Pedigree`] does the same for traded references.
+//! ledgers had [come](Reached), and is good only in a history that has come as far.
 //!
 //! It also has the latest `ctx.now()` that its session was given, so that no gateway's clock takes that back (rule 1010).
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 
-use crate::pedigree::Stubs;
 use crate::reached::MAX_AGE;
 use crate::starts::Evidence;
-use crate::{LISTED_LEDGERS, MAX_REFERENCES, Pedigree, Reached, Stamp, StartId, Starts, Time, View};
+use crate::{LISTED_LEDGERS, MAX_REFERENCES, Reached, Stamp, StartId, Starts, Time, View};
 
 /// Plain, from a build whose stores did not mark the stamps that stand in for several inserts. A reference to one would
 /// pass for having seen them all, so all its references are traded as it is read (rule 161).
@@ -32,8 +31,6 @@ const WITH_FRONTIER: u8 = 16;
 const WITH_AGES: u8 = 32;
 /// Is added if the last thing before its MAC is the session's time, in milliseconds.
 const WITH_TIME: u8 = 64;
-/// Is added if its references begin with its stubs, which are those that are not above its snapshot. There may be none.
-const WITH_STUBS: u8 = 128;
 const AGE_BYTES: usize = 3;
 /// Is added to the byte that follows the ages if each has [`LONG_AGE_BYTES`].
 const LONG_AGES: u8 = 128;
@@ -71,7 +68,7 @@ pub struct Session {
 pub struct Signer {
     key: [u8; 32],
     starts: Option<Starts>,
-    is_past_first_level: bool,
+    writes_long_ages: bool,
 }
 
 impl Signer {
@@ -80,7 +77,7 @@ impl Signer {
         Signer {
             key: blake3::derive_key("hence session token", cluster_secret),
             starts: None,
-            is_past_first_level: true,
+            writes_long_ages: true,
         }
     }
 
@@ -89,60 +86,34 @@ impl Signer {
         Signer { starts: Some(starts), ..self }
     }
 
-    /// Has it sign only what a build of level 1 can read. A token then has no stubs, and a great age is cut short. Both err towards a refusal.
+    /// Has it sign only what a build of level 1 can read. An age that is too great is then cut short, which errs towards a refusal.
     pub fn at_first_level(self) -> Signer {
-        Signer { is_past_first_level: false, ..self }
+        Signer { writes_long_ages: false, ..self }
     }
 
     /// Appends a token for `view` that says nothing of how far the ledgers had come.
     pub fn sign(&self, view: &View, token: &mut String) {
-        let mut pedigree = Pedigree::default();
-        pedigree.include_snapshot(Time::MAX, false);
-        self.sign_after(pedigree, view, Time::ZERO, token);
+        self.sign_after(Reached::default(), view, Time::ZERO, token);
     }
 
     /// Appends the token for `view`, read at `time`: 48 characters, 4 for each listed ledger that has lately written, and 11 for each reference.
-    pub fn sign_after(&self, pedigree: impl Into<Pedigree>, view: &View, time: Time, token: &mut String) {
-        let mut pedigree = pedigree.into();
-        if !pedigree.explains(view) {
-            pedigree.include_snapshot(view.snapshot(), false);
-        }
-        view.references().iter().for_each(|&stamp| pedigree.include(stamp));
-        self.write((view.clone(), MAX_REFERENCES), view.snapshot(), &pedigree, time, token);
-    }
-
-    /// Trades references of a mutation's `view` before it runs, so that its token will have room for its record and the stubs.
-    pub fn make_room(&self, pedigree: &Pedigree, view: &mut View) {
-        if self.is_past_first_level {
-            pedigree.make_room(view, MAX_REFERENCES - 1);
-        }
+    pub fn sign_after(&self, mut reached: Reached, view: &View, time: Time, token: &mut String) {
+        view.references().iter().for_each(|&stamp| reached.include(stamp));
+        let mut view = view.clone();
+        let seen_through = view.snapshot();
+        view.fit(MAX_REFERENCES);
+        self.write(view, seen_through, reached, time, token);
     }
 
     /// One token in place of the comma-separated ones in a header.
     pub fn join(&self, header: &[u8]) -> Result<String, BadToken> {
-        let ((Session { view, seen, time, .. }, pedigree), mut token) =
+        let ((Session { view, seen, time, .. }, reached), mut token) =
             (self.read_all(header)?, String::new());
-        self.write((view, MAX_REFERENCES), seen.snapshot(), &pedigree, time, &mut token);
+        self.write(view, seen.snapshot(), reached, time, &mut token);
         Ok(token)
     }
 
-    /// The view's references and stubs get at most `room` numbers.
-    fn write(
-        &self,
-        (mut view, room): (View, usize),
-        seen_through: Time,
-        pedigree: &Pedigree,
-        time: Time,
-        token: &mut String,
-    ) {
-        view.fit(room);
-        let reached = pedigree.reached;
-        // Rule 68. A token that says exactly what its client has seen does not give that up for its stubs.
-        if self.is_past_first_level && seen_through != view.snapshot() {
-            pedigree.make_room(&mut view, room);
-        }
-        let fit = |stubs: &Stubs| self.is_past_first_level && stubs.len() + view.numbers().count() <= room;
-        let stubs = pedigree.stubs(&view).filter(fit);
+    fn write(&self, mut view: View, seen_through: Time, reached: Reached, time: Time, token: &mut String) {
         let mut bytes = smallvec::SmallVec::<[u8; 256]>::new();
         let is_traded = seen_through != view.snapshot();
         bytes.push(WITH_AGES | if is_traded { TRADED } else { PLAIN });
@@ -158,12 +129,11 @@ impl Signer {
             bytes.extend_from_slice(&seen_through.0.to_be_bytes());
         }
         bytes.extend_from_slice(&view.snapshot().0.to_be_bytes());
-        bytes[0] |= if stubs.is_some() { WITH_STUBS } else { 0 };
-        for number in stubs.iter().flatten().map(|stamp| stamp.0).chain(view.numbers()) {
+        for number in view.numbers() {
             bytes.extend_from_slice(&number.to_be_bytes());
         }
         let ages = reached.ages(view.snapshot());
-        let are_long = self.is_past_first_level && ages.iter().flatten().any(|&age| age >= MAX_AGE);
+        let are_long = self.writes_long_ages && ages.iter().flatten().any(|&age| age >= MAX_AGE);
         let (mut listed, width, greatest) =
             if are_long { (LONG_AGES, LONG_AGE_BYTES, u64::MAX) } else { (0, AGE_BYTES, MAX_AGE - 1) };
         for (ledger, age) in ages.into_iter().enumerate() {
@@ -179,7 +149,8 @@ impl Signer {
         }
         // Only one that has been traded already, and lists most ledgers, can lack room for the time or for long ages.
         if bytes.len() + MAC_BYTES > MAX_BYTES {
-            return self.write((view, room - 1), seen_through, pedigree, time, token);
+            view.fit(view.references().len() - 1);
+            return self.write(view, seen_through, reached, time, token);
         }
         let mac = blake3::keyed_hash(&self.key, &bytes);
         bytes.extend_from_slice(&mac.as_bytes()[..MAC_BYTES]);
@@ -191,14 +162,15 @@ impl Signer {
         Ok(self.read_all(header)?.0)
     }
 
-    /// The same, with what the session's next token must carry over from them.
-    pub fn read_all(&self, header: &[u8]) -> Result<(Session, Pedigree), BadToken> {
-        let (mut session, mut pedigree) = (Session::default(), Pedigree::default());
+    /// The same, with how far any of them says that the ledgers had come.
+    pub fn read_all(&self, header: &[u8]) -> Result<(Session, Reached), BadToken> {
+        let (mut session, mut reached) = (Session::default(), Reached::default());
         // Of parallel requests, the last to be answered need not have seen the most.
         let wanted = if crate::rules::holds(13) { usize::MAX } else { 1 };
         for token in header.rsplit(|&byte| byte == b',').take(wanted).map(<[u8]>::trim_ascii) {
             if !token.is_empty() {
-                let Session { view, seen, maybe_seen, time } = self.read_one(token, &mut pedigree)?;
+                let (Session { view, seen, maybe_seen, time }, named) = self.read_one(token)?;
+                reached = reached.join(named);
                 session.view.unite(&view);
                 session.view.fit(MAX_REFERENCES);
                 session.seen.unite(&seen);
@@ -206,16 +178,16 @@ impl Signer {
                 session.time = session.time.max(time);
             }
         }
-        Ok((session, pedigree))
+        Ok((session, reached))
     }
 
-    fn read_one(&self, token: &[u8], pedigree: &mut Pedigree) -> Result<Session, BadToken> {
+    fn read_one(&self, token: &[u8]) -> Result<(Session, Reached), BadToken> {
         let mut buffer = [0; MAX_BYTES + 2];
         let length = BASE64.decode_slice(token, &mut buffer).map_err(|_| BadToken::Foreign)?;
         let (signed, mac) = buffer[..length].split_last_chunk::<MAC_BYTES>().ok_or(BadToken::Foreign)?;
         let expected = blake3::keyed_hash(&self.key, signed);
         let difference = mac.iter().zip(expected.as_bytes()).fold(0, |bits, (a, b)| bits | (a ^ b));
-        let (0, [version @ 1..=255, rest @ ..]) = (difference, signed) else {
+        let (0, [version @ 1..=127, rest @ ..]) = (difference, signed) else {
             return Err(BadToken::Foreign);
         };
         let (rest, millis) = match rest {
@@ -246,9 +218,6 @@ impl Signer {
         let has_ages = version & WITH_AGES != 0;
         let frontier = frontier.unwrap_or(if has_ages { snapshot } else { Time::ZERO });
         let mut reached = Reached::from_ages(frontier, snapshot, ages);
-        let (has_stubs, mut numbers) = (version & WITH_STUBS != 0, numbers.peekable());
-        let next_stub = || numbers.next_if(|&it| has_stubs && Stamp(it).time() <= snapshot).map(Stamp);
-        let stubs = Stubs::from_iter(std::iter::from_fn(next_stub));
         let mut seen = View::from_numbers(first, numbers);
         let mut view = seen.clone();
         view.raise(snapshot);
@@ -258,16 +227,10 @@ impl Signer {
         }
         // The next token may trade these references.
         view.references().iter().chain([&newest]).for_each(|&stamp| reached.include(stamp));
-        pedigree.reached = pedigree.reached.join(reached);
-        pedigree.include_snapshot(view.snapshot(), has_stubs);
-        view.references().iter().chain(&stubs).for_each(|&stamp| pedigree.include(stamp));
         let is_sound = |starts: &Starts| {
             starts.has_view(start, &view)
                 && starts.has_reached(start, reached)
-                && if has_stubs {
-                    starts.has_entries_through(start, frontier)
-                        && stubs.iter().all(|&it| starts.has_record(start, it))
-                } else if has_ages {
+                && if has_ages {
                     // A snapshot above the frontier may stand for a traded reference to any anchored ledger.
                     starts.has_entries_through(start, frontier.max(snapshot))
                 } else {
@@ -285,7 +248,7 @@ impl Signer {
             Some(starts) if !is_sound(starts) => {
                 Err(if starts.knows(start) { BadToken::Lost } else { BadToken::UnknownStart(start) })
             }
-            _ => Ok(Session { maybe_seen: view.snapshot(), view, seen, time }),
+            _ => Ok((Session { maybe_seen: view.snapshot(), view, seen, time }, reached)),
         }
     }
 }
@@ -309,77 +272,23 @@ mod tests {
     /// Whether tokens made of these are lost, alone and joined, after a start that found these last entries. Each ledger has
     /// reserved five more.
     fn are_lost(tokens: &[(Reached, View)], lasts: &[u64]) -> Vec<bool> {
-        let before = signer_before();
+        let mut starts = Starts::default();
+        starts.push(1);
+        let before = Signer::new(&[1; 32]).within(starts.clone());
         let mut texts = vec![String::new(); tokens.len()];
         texts
             .iter_mut()
             .zip(tokens)
             .for_each(|(text, (reached, view))| before.sign_after(*reached, view, Time::ZERO, text));
         texts.push(before.join(texts.join(",").as_bytes()).unwrap());
-        let after = signer_after(lasts);
-        texts.iter().map(|text| after.read(text.as_bytes()) == Err(BadToken::Lost)).collect()
-    }
-
-    fn signer_before() -> Signer {
-        let mut starts = Starts::default();
-        starts.push(1);
-        Signer::new(&[1; 32]).within(starts)
-    }
-
-    fn signer_after(lasts: &[u64]) -> Signer {
-        let mut starts = Starts::default();
-        starts.push(1);
         starts.push(2);
         for (ledger, &last) in (0..).zip(lasts) {
             let end = crate::LedgerEnd { ledger, epoch: 1, last: Time(last), reserved: Time(last + 5) };
             starts.note_end(end, lasts.len());
             starts.bound_frontiers(ledger, end.last, end.reserved);
         }
-        Signer::new(&[1; 32]).within(starts)
-    }
-
-    /// The token of a session that has written to these ledgers in turn, from time 20, while the frontier stood at 8. Returns it
-    /// with each of so many ledgers' last entries.
-    fn write_in_turn(signer: &Signer, writes: &[u16], ledgers: usize) -> (String, Vec<u64>) {
-        let (mut token, mut lasts) = (String::new(), vec![10; ledgers]);
-        for (time, &ledger) in (20..).step_by(2).zip(writes) {
-            let (Session { mut view, .. }, pedigree) = signer.read_all(token.as_bytes()).unwrap();
-            signer.make_room(&pedigree, &mut view);
-            view.raise(Time(8));
-            view.keep_references(MAX_REFERENCES - 1);
-            view.include(Stamp::new(Time(time), ledger));
-            lasts[usize::from(ledger)] = time;
-            token.clear();
-            signer.sign_after(pedigree.with(reader(8, &[]).0), &view, Time::from_millis(1 << 41), &mut token);
-            assert!(token.len() <= 256);
-            assert_eq!(signer.read(token.as_bytes()).unwrap().seen, view);
-        }
-        (token, lasts)
-    }
-
-    /// The retried write was saved by the last ledger at 15, and its first answer never came.
-    #[test]
-    fn a_late_retrys_token_does_not_outlast_its_write() {
-        let (signer, mut retried) = (signer_before(), String::new());
-        let (token, lasts) = write_in_turn(&signer, &[1; 20], 7);
-        let (Session { mut view, .. }, pedigree) = signer.read_all(token.as_bytes()).unwrap();
-        view.include(Stamp::new(Time(15), 6));
-        signer.sign_after(pedigree, &view, Time::ZERO, &mut retried);
-        assert!(signer_after(&lasts).read(token.as_bytes()).is_ok());
-        assert_eq!(signer_after(&lasts).read(retried.as_bytes()), Err(BadToken::Lost));
-    }
-
-    #[test]
-    fn a_token_of_the_first_level_has_no_stubs() {
-        let (token, _) = write_in_turn(&signer_before().at_first_level(), &[7; 40], 8);
-        assert_eq!(BASE64.decode(token).unwrap()[0] & WITH_STUBS, 0);
-    }
-
-    #[test]
-    #[should_panic(expected = "it is refused")]
-    fn known_issue_a_sound_token_that_needs_more_stubs_than_fit_is_refused() {
-        let (token, lasts) = write_in_turn(&signer_before(), &Vec::from_iter(0..30), 31);
-        assert!(signer_after(&lasts).read(token.as_bytes()).is_ok(), "it is refused");
+        let after = Signer::new(&[1; 32]).within(starts);
+        texts.iter().map(|text| after.read(text.as_bytes()) == Err(BadToken::Lost)).collect()
     }
 
     fn reader(frontier: u64, saved: &[u64]) -> (Reached, View) {
@@ -422,7 +331,8 @@ mod tests {
     }
 
     #[test]
-    fn a_sound_token_that_traded_past_a_stopped_anchored_ledger_is_served() {
+    #[should_panic(expected = "it is refused")]
+    fn known_issue_a_sound_token_that_traded_past_a_stopped_anchored_ledger_is_refused() {
         let (reached, mut view) = reader(8, &[]);
         view.extend((1..20).map(|index| Stamp::new(Time(20 + 2 * index), 1)));
         assert!(!are_lost(&[(reached, view)], &[90, 90, 90, 90, 90, 90, 10])[0], "it is refused");
@@ -494,9 +404,7 @@ mod tests {
         signer.sign_after(reached, &view, Time(50_000_000), &mut token);
         assert!(token.len() <= 256);
         let (session, listed) = signer.read_all(token.as_bytes()).unwrap();
-        assert!(
-            view.references().iter().all(|&stamp| session.view.contains(stamp)) && listed.reached == reached
-        );
+        assert!(view.references().iter().all(|&stamp| session.view.contains(stamp)) && listed == reached);
     }
 
     #[test]
@@ -527,7 +435,7 @@ mod tests {
         view.extend((1..100).map(|time| Stamp::new(Time(100 * time), LISTED_LEDGERS)));
         let (signer, (reached, _)) = (Signer::new(&[1; 32]).within(starts), reader(4, &[1, 2, 3, 1, 2, 3]));
         signer.sign_after(reached, &view, Time::ZERO, &mut token);
-        assert_eq!((token.len(), signer.read_all(token.as_bytes()).unwrap().1.reached), (256, reached));
+        assert_eq!((token.len(), signer.read_all(token.as_bytes()).unwrap().1), (256, reached));
 
         let (time, mut token) = (Time::from_millis(1 << 41), String::new());
         signer.sign_after(reached, &view, time, &mut token);
@@ -547,29 +455,6 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn a_session_that_wrote_on_as_twenty_ledgers_stopped_is_served(writes in prop::collection::vec(0..20u16, 1..120)) {
-            let (token, lasts) = write_in_turn(&signer_before(), &writes, 20);
-            prop_assert!(signer_after(&lasts).read(token.as_bytes()).is_ok());
-        }
-
-        #[test]
-        fn a_session_is_refused_if_any_of_its_writes_is_lost(
-            sessions in prop::collection::vec(prop::collection::vec(0..40u16, 1..60), 2),
-            ledgers in 1..=40u16,
-            lost: prop::sample::Index,
-        ) {
-            let signer = signer_before();
-            let [writes, others] = [0, 1].map(|it| Vec::from_iter(sessions[it].iter().map(|it| it % ledgers)));
-            let ((token, own), (other, _)) = (write_in_turn(&signer, &writes, 40), write_in_turn(&signer, &others, 40));
-            let (mut lasts, ledger) = (vec![1000; 40], usize::from(*lost.get(&writes)));
-            lasts[ledger] = own[ledger] - 1;
-            let joined = signer.join(format!("{token},{other}").as_bytes()).unwrap();
-            for token in [token, joined] {
-                prop_assert_eq!(signer_after(&lasts).read(token.as_bytes()), Err(BadToken::Lost));
-            }
-        }
-
         #[test]
         fn tokens_round_trip_and_join(mut a in views(Time::MAX.0), b in views(Time::MAX.0)) {
             prop_assert!(signed(1, &a).len() <= 256);

@@ -221,7 +221,7 @@ impl Directory {
         call: &Call<&str>,
         date: Time,
         nonce: impl FnOnce() -> u128,
-    ) -> Result<(Request, hence_causal::Pedigree), Problem> {
+    ) -> Result<(Request, hence_causal::Reached), Problem> {
         if call.route.is_some_and(|route| !self.keys.still_lead_to(route, call.app, call.function)) {
             return Err(Problem::Unavailable);
         }
@@ -254,11 +254,7 @@ impl Directory {
         check_stream(app, call)?;
         // Rule 68: a join may hold records that none of the tokens does, which the client has not seen.
         let session = call.session.unwrap_or("").as_bytes();
-        let (Session { view: mut token, seen, maybe_seen, time }, pedigree) =
-            self.signer.read_all(session)?;
-        if is_mutation {
-            self.signer.make_room(&pedigree, &mut token);
-        }
+        let (Session { view: token, seen, maybe_seen, time }, reached) = self.signer.read_all(session)?;
         let key = is_mutation.then(|| match call.key {
             Some(key) => self.client_key((name, key), call.route.and_then(|it| it.sent), &caller, date),
             None => IdempotencyKey::Gateway { nonce: nonce(), floor: Time::ZERO },
@@ -290,8 +286,7 @@ impl Directory {
             traced: false,
             live: None,
         };
-        if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }
-            .map(|request| (request, pedigree))
+        if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }.map(|request| (request, reached))
     }
 }
 

@@ -42,7 +42,7 @@ pub struct Job {
     /// The cluster's latest start when its token was checked.
     pub start: StartId,
     /// What its tokens named. The one that replaces them names no less.
-    pub pedigree: hence_causal::Pedigree,
+    pub reached: hence_causal::Reached,
     /// The network address of a caller with no credential.
     pub source: Option<IpAddr>,
     pub affinity: Option<Text>,
@@ -73,7 +73,7 @@ impl Job {
             deadline: arrived + request.time_left,
             request,
             start,
-            pedigree: Default::default(),
+            reached: Default::default(),
             sender: None,
             retrier: None,
             is_hurried: false,

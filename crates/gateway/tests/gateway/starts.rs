@@ -105,5 +105,5 @@ fn a_token_has_reached_as_far_as_the_one_that_it_replaces() {
     rig.world.run_for(Duration::from_millis(10));
     let response = rig.world.drive(rig.gateway, |it: &mut hence_gateway::Gateway, _| it.next_response());
     let token = response.flatten().unwrap().1.unwrap().token;
-    assert_eq!(signer.read_all(token.as_bytes()).unwrap().1.reached, reached);
+    assert_eq!(signer.read_all(token.as_bytes()).unwrap().1, reached);
 }

@@ -220,11 +220,11 @@ impl Workload {
         // One that reads nothing may be answered before its snapshot has been closed.
         let has_read =
             program.function == Function::Query && matches!(program.steps.first(), Some(Step::Read { .. }));
-        let (session, pedigree) = self.signer.read_all(token.as_bytes()).ok().filter(|_| has_read)?;
+        let (session, reached) = self.signer.read_all(token.as_bytes()).ok().filter(|_| has_read)?;
         let snapshot = session.seen.snapshot();
         let [from, to] = [snapshot - Duration::from_secs(5), snapshot].map(|time| Stamp::new(time, 0));
         let is_unlisted = |stamp: &Stamp| {
-            pedigree.reached.saved.get(usize::from(stamp.ledger())).is_some_and(|&saved| saved < stamp.time())
+            reached.saved.get(usize::from(stamp.ledger())).is_some_and(|&saved| saved < stamp.time())
         };
         history.records.range(from..to).map(|(&stamp, _)| stamp).find(is_unlisted)
     }
