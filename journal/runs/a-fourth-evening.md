@@ -44,3 +44,5 @@ Power was cut to nine serving hosts, 15 s apart, from second 103. The deploy cam
 
 Each join took under half a second. Controllers never counted more leases than there were nodes, and their threads were about 10% busy. Caches moved at most 20 shards a second, and emptied none. Of all reads, 90% hit.
 Over the whole run, reads' p99 was 40 ms and writes' 54, where the brief asks for 20 and 50. [The report](a-fourth-evening.txt) has every window.
+
+The slow barrier and the lapses after the zone's return were then traced by reading, and f1664c20 is meant to end them. That has not been run on many machines.
