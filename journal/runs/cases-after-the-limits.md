@@ -18,3 +18,15 @@ That of a returning zone found six cores too busy, as 22% of reads were refused 
 
 **Not run:** the 307 cases of bugs that were fixed earlier, apart from some near each change, and most cases of the limits at ten times their size.
 Many of the new unit and simulated tests were not run against the old code. For those fixes the evidence is the case, which failed before and passes now.
+
+## What the fixes cost
+
+`steady.json` ran at 20,000 a second on eight cores, in turns with the build before these fixes. No cost shows above the noise. No higher rate was tried.
+
+| Turn | b913864f: CPU µs a request | Its cores' wait for their host | 3c245107: CPU µs a request | Its cores' wait for their host |
+|--:|--:|--:|--:|--:|
+| 1 | 144.1 | 3 s | 148.5 | 1 s |
+| 2 | 145.4 | 3 s | 164.5 | 53 s |
+| 3 | 160.4 | 19 s | 143.2 | 3 s |
+
+**The new build's second run failed,** as reads' p99 was 23.5 ms in one window. That was the run in which the host took most, but the wait is not known by window. The other five kept the limits.
