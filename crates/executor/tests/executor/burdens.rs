@@ -74,8 +74,16 @@ fn a_call_that_counts_after_many_adds_is_failed_only_if_it_had_the_whole_set() {
     ));
 }
 
+/// The bytes that a request allocates stand for its work.
 #[test]
-fn many_callees_read_under_a_sessions_large_write() {
-    let all = format!("[{}]", ["true"; 900].join(","));
-    assert_eq!(end_of("spread", 100_000, 60_000, whole), Ok(Outcome::Returned(all.as_str().into())));
+fn many_callees_under_a_sessions_large_write_cost_little_more_than_one() {
+    let bytes_for = |function, answer: &str| {
+        let heap = allocation_counter::measure(|| {
+            assert_eq!(end_of(function, 100_000, 60_000, whole), Ok(Outcome::Returned(answer.into())));
+        });
+        heap.bytes_total
+    };
+    let (one, many) =
+        (bytes_for("look", "true"), bytes_for("spread", &format!("[{}]", ["true"; 900].join(","))));
+    assert!(many < 2 * one, "900 callees allocate {many} bytes, and one read {one}");
 }
