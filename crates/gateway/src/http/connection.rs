@@ -17,8 +17,6 @@ use crate::Ticket;
 
 /// Longer than clients and load balancers commonly keep a connection, so that it is they who close it.
 pub const IDLE_LIMIT: Duration = Duration::from_secs(620);
-/// The time for a whole request to arrive, or a whole response to be taken.
-pub const TRANSFER_LIMIT: Duration = Duration::from_secs(30);
 const ONE_PACKET: usize = 1500;
 
 /// What the server needs of a version of HTTP. An error from any method means that the connection is over.
@@ -58,7 +56,7 @@ pub trait Protocol: Send {
     fn resume(&mut self, calls: &mut Calls) -> io::Result<()>;
 
     /// Ends whatever has taken too long.
-    fn expire(&mut self, now: Moment) -> io::Result<()>;
+    fn expire(&mut self, transfer_limit: Duration, now: Moment) -> io::Result<()>;
 
     /// Whether any of its calls is under way.
     fn has_calls(&self) -> bool;

@@ -63,6 +63,12 @@ pub struct Http {
     pub trusted_balancers: Vec<std::net::IpAddr>,
     /// The addresses that are passed over in `X-Forwarded-For`, and whose own is believed.
     pub proxies: Vec<ipnet::IpNet>,
+    /// The time for a whole request to arrive, or a whole response to be taken.
+    pub transfer_limit: Duration,
+}
+
+impl Http {
+    pub const TRANSFER_LIMIT: Duration = Duration::from_secs(30);
 }
 
 pub struct Server {
@@ -113,6 +119,7 @@ impl Server {
             let mut worker =
                 Worker::new(inboxes, deliveries, outbox, listener.take(), http.https.clone(), poller)?;
             (worker.proxies, worker.heap_in_use) = (http.proxies.clone(), http.heap_in_use);
+            worker.transfer_limit = http.transfer_limit;
             server.batches.push(batches);
             match driver {
                 Some(driver) => spawn(number, driver, worker, http.prepare_thread)?,
@@ -252,6 +259,7 @@ mod tests {
             window: Duration::ZERO,
             prepare_thread: || {},
             heap_in_use: None,
+            transfer_limit: Http::TRANSFER_LIMIT,
             cores: 1,
             trusted_balancers: Vec::new(),
             proxies: Vec::new(),

@@ -65,6 +65,7 @@ pub struct Worker {
     places: WaitingPlaces,
     pub proxies: Vec<ipnet::IpNet>,
     pub heap_in_use: Option<HeapInUse>,
+    pub transfer_limit: Duration,
     held_bytes: usize,
     /// Slots with a pipelined request to go on to, or with responses to send together.
     resumable: Vec<usize>,
@@ -106,6 +107,7 @@ impl Worker {
             places: WaitingPlaces::among(max_connections),
             proxies: Vec::new(),
             heap_in_use: None,
+            transfer_limit: super::Http::TRANSFER_LIMIT,
             held_bytes: 0,
             resumable: Vec::new(),
             resumable_strangers: VecDeque::new(),
@@ -472,8 +474,9 @@ impl Machine for Worker {
         }
         if now >= self.next_check {
             self.next_check = now + CHECK_EVERY;
+            let transfer_limit = self.transfer_limit;
             for slot in self.connections.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
-                self.step(slot, now, |connection, _, _| connection.expire(now));
+                self.step(slot, now, |connection, _, _| connection.expire(transfer_limit, now));
             }
         }
         let mut resumable = std::mem::take(&mut self.resumable);

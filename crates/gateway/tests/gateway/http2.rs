@@ -327,6 +327,11 @@ async fn strangers_streams_that_fill_the_buffers_end_no_users_upload() {
     }
     sink.send_data(Bytes::new(), true).unwrap();
     assert!(answer(response).await.unwrap().body == body);
+
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let mut ends =
+        strangers.iter_mut().map(|(_, response, _)| std::pin::Pin::new(response).poll(&mut context));
+    assert!(ends.any(|end| matches!(end, std::task::Poll::Ready(Err(_)))), "the buffers were never full");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Jobs and timers, and `hence jobs`.
 
+use std::collections::VecDeque;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::Stdio;
@@ -50,8 +51,17 @@ fn add_later(client: &mut Client, ids: std::ops::Range<u32>, spread: u32) {
 #[track_caller]
 fn assert_each_counts_once(cluster: &Cluster, client: &mut Client, count: u32) {
     let mut tally = |first| client.call("tally", json!({"first": first, "count": 1000})).ok();
-    for first in (0..count).step_by(1000) {
-        eventually("every job has run", || (tally(first)[0] == 0).then_some(()));
+    // Any thousand may have the last job of the whole backlog, so this waits for progress, and not for a given one.
+    let mut unrun = VecDeque::from_iter((0..count).step_by(1000).map(|first| (first, 1000)));
+    while !unrun.is_empty() {
+        let mut have_run = 0;
+        eventually("a thousand jobs have run", || {
+            let (first, before) = unrun.pop_front()?;
+            let left = tally(first)[0].as_i64().unwrap();
+            unrun.extend((left > 0).then_some((first, left)));
+            have_run += before - left;
+            (left == 0 || have_run >= 1000).then_some(())
+        });
     }
     await_counts(cluster, [0, 0, 0]);
     (0..count).step_by(1000).for_each(|first| assert_eq!(tally(first), json!([0, 1000, 0])));
