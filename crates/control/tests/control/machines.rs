@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use hence_causal::{Time, View};
-use hence_control::{Controller, MapCopy, MapKeeper};
+use hence_control::{Controller, HistoryCheck, MapCopy, MapKeeper};
 use hence_follow::Identity;
 use hence_ledger::{LedgerNode, MemoryDisk, Tuning};
 use hence_registry::{Backend, Memory, Registry, Request, Response};
@@ -62,6 +62,8 @@ pub struct Machines {
     pub controllers: usize,
     /// What controllers that start from now on are told of the copies that all began with.
     pub all_had_copies: bool,
+    /// Whether ledger nodes that start from now on stop the cluster if they know of a lost history.
+    pub checks_history: bool,
     client: Address,
 }
 
@@ -85,7 +87,15 @@ impl Machines {
             link: Link::default(),
         };
         let (all, client) = (hosts.into_iter().map(computer).collect(), world.add_probe("client"));
-        let mut machines = Machines { world, registry, all, controllers, all_had_copies: false, client };
+        let mut machines = Machines {
+            world,
+            registry,
+            all,
+            controllers,
+            all_had_copies: false,
+            checks_history: false,
+            client,
+        };
         machines.boot(0..count);
         machines.deploy(0, "first").unwrap();
         assert!(matches!(machines.write(0, 0), Some(Verdict::Saved(_))));
@@ -114,7 +124,12 @@ impl Machines {
         let ledger =
             LedgerNode::new(identity.clone(), it.ledger.clone(), Tuning::default()).told_to_found(true);
         let keeper = MapKeeper::new(ledger, node, MapCopy::in_memory(&it.storage_copy));
-        self.world.start(it.host, it.host.address(LEDGER), keeper);
+        if self.checks_history {
+            let saved = Some(Arc::new(it.storage_copy.map()));
+            self.world.start(it.host, it.host.address(LEDGER), HistoryCheck::new(keeper, node, saved));
+        } else {
+            self.world.start(it.host, it.host.address(LEDGER), keeper);
+        }
         if index < self.controllers {
             it.link = Link::default();
             it.link.lead_to(&it.registry);

@@ -145,6 +145,35 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
     }
 }
 
+/// The leader is out of reach, so the attempt goes a second time, by way of a backup. Rule 87 then holds its refusal back.
+#[test]
+#[should_panic(expected = "left: Some(Unavailable)")]
+fn known_issue_an_expired_key_is_not_refused_as_such_while_its_leader_is_out_of_reach() {
+    let io = &mut Outbox::default();
+    let app = "import { mutation } from 'hence'; export const pay = mutation(() => 1);";
+    let mut executor = start(app, Limits::default(), io);
+    let key = Some(IdempotencyKey::Client {
+        key: "00000000-0001-7000-8000-000000000000".into(),
+        sent: Time::ZERO,
+        former: Vec::new(),
+        route: Default::default(),
+        salt: None,
+    });
+    executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
+    executor.poll(io);
+    let directory = Directory { ledgers: vec![(20..23).map(address).collect()], ..Directory::default() };
+    executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
+    for _ in 0..15 {
+        executor.poll(io);
+        io.now = io.now + Duration::from_millis(100);
+    }
+    let Some(Append::Detour { id, .. }) = io.appends.pop() else { panic!("it has taken no detour") };
+    let verdict = Append::Verdict { id, verdict: Verdict::KeyExpired, commit_time: Default::default() };
+    executor.receive(Peer::At(address(21)), verdict.into(), io);
+    let Some((_, Invoke::Reply { reply, .. })) = io.sent.pop() else { panic!("it has no answer") };
+    assert_eq!(reply.err(), Some(Refusal::KeyExpired));
+}
+
 /// The code that keeps more may lack the function, so the request could not run again with that.
 #[test]
 fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {

@@ -18,11 +18,7 @@ impl Faulty {
     /// Three storage nodes, which are all members of the one ledger.
     fn serving(options: &str) -> (Faulty, Client) {
         let mut faulty = Faulty { cluster: Cluster::unstarted(), folders: Vec::new() };
-        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/failing_disk.c");
-        let mut compile = Command::new("cc");
-        succeeds(
-            compile.args(["-shared", "-fPIC", "-o"]).arg(faulty.path("disk.so")).arg(source).arg("-ldl"),
-        );
+        faulty.cluster.compile_library("failing_disk.c");
         let port = faulty.cluster.ports.first;
         faulty.run(&format!("up --detach --port {port} --storage 3 --ledgers 1 {options}"));
         let nodes = faulty.cluster.nodes("ledger");
@@ -39,7 +35,7 @@ impl Faulty {
     /// A command whose nodes get the faults.
     fn command(&self, words: &str) -> Command {
         let mut command = self.cluster.command(words);
-        command.env("LD_PRELOAD", self.path("disk.so")).env("FAULTS", self.cluster.scratch.path());
+        command.env("LD_PRELOAD", self.path("failing_disk.so")).env("FAULTS", self.cluster.scratch.path());
         command
     }
 

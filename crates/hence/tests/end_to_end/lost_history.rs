@@ -119,6 +119,22 @@ fn tokens_from_after_images_of_a_stopped_cluster_are_refused() {
     });
 }
 
+/// The disks are byte for byte those of a cluster that has stood still since, and the call has no token.
+#[test]
+#[should_panic(expected = "a confirmed write is lost unnoticed")]
+fn known_issue_a_new_session_is_served_without_the_writes_since_images_of_every_disk() {
+    let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");
+    writer.write(add());
+    cluster.run("down");
+    let images = Images::of(&cluster, &["cluster/nodes", "cluster/registry"]);
+    cluster.up("");
+    writer.write(add());
+    cluster.run("down");
+    images.go_back();
+    cluster.up("");
+    assert_ne!(writer.stranger().read(get()), json!([1]), "a confirmed write is lost unnoticed");
+}
+
 #[test]
 fn a_token_from_just_after_the_images_is_refused_just_if_it_has_read_a_lost_write() {
     let (cluster, mut writer) = Cluster::serving_with("--storage 3 --serving 1");

@@ -1,18 +1,14 @@
 //! A data folder outlasts a loss of power only if every folder on its path has been synced.
 
 use std::path::Path;
-use std::process::Command;
 
-use crate::harness::succeeds;
 use crate::machines::{Fleet, Foreground, host};
 
 #[test]
 fn the_whole_paths_of_a_nodes_and_of_etcds_folders_are_synced_before_they_serve() {
     let fleet = Fleet::init("etcds", 1);
     let scratch = fleet.cluster.scratch.path().canonicalize().unwrap();
-    let (library, syncs) = (scratch.join("syncs.so"), scratch.join("syncs"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/noted_syncs.c");
-    succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).args([source, "-ldl"]));
+    let (library, syncs) = (fleet.cluster.compile_library("noted_syncs.c"), scratch.join("syncs"));
     std::fs::create_dir_all(scratch.join("made/by/hand")).unwrap();
 
     let join = format!("join --zone a --port {} --roles controller", fleet.cluster.ports.first);

@@ -8,16 +8,36 @@ use crate::harness::eventually;
 use crate::identity::copy;
 use crate::machines::{EVERYTHING, Fleet, Foreground, host};
 
-fn join_at_1970(fleet: &Fleet) -> Foreground {
+/// Starts `hence` under a wall clock that is so far ahead. It logs to `name`.log.
+fn start_with_clock(fleet: &Fleet, name: &str, clock_ahead_s: i64, words: &str, last: &[&str]) -> Foreground {
     let scratch = fleet.cluster.scratch.path();
-    hardware::compile(scratch).unwrap();
-    let hardware = Hardware::new(scratch, "flat").unwrap();
-    hardware.set(Condition { clock_ahead_s: 60 - now_ms() as i64 / 1000, ..Condition::SOUND }).unwrap();
+    hardware::compile(&scratch.join(format!("{name}.hardware"))).unwrap();
+    let hardware = Hardware::new(&scratch.join(format!("{name}.hardware")), name).unwrap();
+    hardware.set(Condition { clock_ahead_s, ..Condition::SOUND }).unwrap();
+    let mut command = fleet.cluster.command(&format!("{words} --data {name}"));
+    hardware.attach(command.args(last));
+    Foreground::start(&mut command, &scratch.join(format!("{name}.log")))
+}
+
+fn join_with_clock(fleet: &Fleet, name: &str, clock_ahead_s: i64) -> Foreground {
     let (port, address) = (fleet.cluster.ports.first, host(2));
-    let words = format!("join --zone z2 --port {port} --roles {EVERYTHING} --address {address} --data flat");
-    let mut join = fleet.cluster.command(&words);
-    hardware.attach(&mut join);
-    Foreground::start(&mut join, &scratch.join("flat.log"))
+    let words = format!("join --zone z2 --port {port} --roles {EVERYTHING} --address {address}");
+    start_with_clock(fleet, name, clock_ahead_s, &words, &[])
+}
+
+fn join_at_1970(fleet: &Fleet) -> Foreground {
+    join_with_clock(fleet, "flat", 60 - now_ms() as i64 / 1000)
+}
+
+fn reissue_members_certificate(fleet: &Fleet, first_year: i32) {
+    let path = |name| fleet.cluster.dir().join("credentials").join(name);
+    let key = |name| KeyPair::from_pem(&std::fs::read_to_string(path(name)).unwrap()).unwrap();
+    let mut authority = CertificateParams::default();
+    authority.distinguished_name.push(DnType::CommonName, "Hence cluster authority");
+    let mut member = CertificateParams::new(["member.hence.internal".into(), host(0)]).unwrap();
+    member.not_before = rcgen::date_time_ymd(first_year, 1, 1);
+    let member = member.signed_by(&key("member.key"), &Issuer::new(authority, key("authority.key")));
+    std::fs::write(path("member.pem"), member.unwrap().pem()).unwrap();
 }
 
 #[test]
@@ -32,13 +52,7 @@ fn a_machine_whose_clock_shows_1970_takes_part() {
 #[test]
 fn a_machine_at_1970_uses_etcd_with_an_earlier_releases_certificates() {
     let fleet = Fleet::init("etcds", 1);
-    let path = |name| fleet.cluster.dir().join("credentials").join(name);
-    let key = |name| KeyPair::from_pem(&std::fs::read_to_string(path(name)).unwrap()).unwrap();
-    let mut authority = CertificateParams::default();
-    authority.distinguished_name.push(DnType::CommonName, "Hence cluster authority");
-    let member = CertificateParams::new(["member.hence.internal".into(), host(0)]).unwrap();
-    let member = member.signed_by(&key("member.key"), &Issuer::new(authority, key("authority.key")));
-    std::fs::write(path("member.pem"), member.unwrap().pem()).unwrap();
+    reissue_members_certificate(&fleet, 1975);
     let _others = [fleet.start("etcd", 0), fleet.join(0, "controller")];
     fleet.cluster.run_until_it_succeeds("status");
     std::fs::remove_file(fleet.cluster.dir().join("controllers.json")).unwrap();
@@ -47,6 +61,22 @@ fn a_machine_at_1970_uses_etcd_with_an_earlier_releases_certificates() {
         let log = fleet.log("flat");
         assert!(!log.contains("not valid yet"), "it cannot use etcd");
         log.contains("is node").then_some(())
+    });
+}
+
+/// A preloaded library cannot change etcd's clock. So the certificate, and every other clock, are put years ahead of it.
+#[test]
+#[should_panic(expected = "etcd refuses the cluster's certificate")]
+fn known_issue_a_member_of_etcd_whose_clock_is_from_before_the_certificate_stays_out() {
+    const YEAR_S: i64 = 31_556_952;
+    let fleet = Fleet::init("etcds", 1);
+    reissue_members_certificate(&fleet, 1975 + (now_ms() as i64 / 1000 / YEAR_S) as i32);
+    let etcd = format!("etcd --address {}", host(0));
+    let _etcd = start_with_clock(&fleet, "etcd", 10 * YEAR_S, &etcd, &["--", "--log-level=warn"]);
+    let _node = join_with_clock(&fleet, "node", 10 * YEAR_S);
+    eventually("a node joins", || {
+        assert!(!fleet.log("etcd").contains("not yet valid"), "etcd refuses the cluster's certificate");
+        fleet.log("node").contains("is node").then_some(())
     });
 }
 

@@ -144,7 +144,8 @@ fn miss_twice_while_a_shard_lags(pause_after_a_miss: Duration) {
     assert_eq!(cluster.read(&[(&likes, Selector::Whole)]), Ok(vec![Some(Value::Counter(Count(2)))]));
 }
 
-/// With the registry down, the last time that the leader closes reaches the relays, but no node of the `unreached` roles.
+/// With the registry down, the last time that the leader closes reaches the cache's relay, but no other node of the
+/// `unreached` roles. If relays are among those, that one dies with the leader.
 fn read_cold_after_the_leader_dies(unreached: &[Role]) {
     let mut cluster = Cluster::found(1, &[("posts", Kind::Register)]);
     let post = |id| key("posts", Kind::Register, id);
@@ -152,15 +153,20 @@ fn read_cold_after_the_leader_dies(unreached: &[Role]) {
     cluster.registry.set_down(true);
 
     let ports = Vec::from_iter(unreached.iter().flat_map(|&role| cluster.map.with_role(role)).map(|it| it.1));
-    let from = cluster.map.leader(0).unwrap();
+    let (from, relay) = (cluster.map.leader(0).unwrap(), cluster.relay);
     cluster.world.set_filter(move |it| match it.message {
-        Message::Publish(_) | Message::Replicate(_) if it.from == from && ports.contains(&it.to) => {
+        Message::Publish(_) | Message::Replicate(_)
+            if it.from == from && it.to != relay && ports.contains(&it.to) =>
+        {
             Fate::Hold
         }
         _ => Fate::Deliver,
     });
     cluster.world.run_for(cluster.map.settings.tick * 2);
     cluster.world.cut_power(cluster.world.host_of(from));
+    if unreached.contains(&Role::Relay) {
+        cluster.world.cut_power(cluster.world.host_of(relay));
+    }
     cluster.world.run_for(Duration::from_secs(5));
 
     cluster.read(&[(&post("warm"), Selector::Whole)]).unwrap();
@@ -175,4 +181,10 @@ fn cold_reads_go_on_if_a_leader_dies_between_relays_and_stores_without_the_regis
 #[test]
 fn cold_reads_go_on_if_a_leader_dies_unheard_by_its_backups_without_the_registry() {
     read_cold_after_the_leader_dies(&[Role::Store, Role::Ledger]);
+}
+
+#[test]
+#[should_panic(expected = "a cold read is answered")]
+fn known_issue_cold_reads_wait_if_the_only_relay_that_heard_a_leaders_last_word_dies_too() {
+    read_cold_after_the_leader_dies(&[Role::Store, Role::Ledger, Role::Controller, Role::Relay]);
 }

@@ -357,6 +357,16 @@ fn controllers_that_keep_stalling_end_brokered_leases_only_the_first_time() {
 }
 
 #[test]
+#[should_panic(expected = "leases have lapsed")]
+fn known_issue_the_first_stall_of_most_controllers_ends_brokered_leases() {
+    let stalls = with_stack(|| {
+        let mut evening = begin_an_evening(12, [3, 3, 3], Leasing::Brokered, 0.0);
+        evening.measure("Most stall for 500 ms", |evening| evening.stall(3, SECOND / 2))
+    });
+    assert_eq!(stalls.lapses, 0, "leases have lapsed: {stalls:?}");
+}
+
+#[test]
 fn a_barrier_waits_for_a_dead_gateway_or_for_late_caches_and_not_for_both() {
     with_stack(|| {
         let mut evening = begin_an_evening(22, [3, 3, 3], Leasing::Direct, 0.0);

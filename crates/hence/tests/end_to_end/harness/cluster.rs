@@ -69,6 +69,10 @@ impl Node {
     /// Returns once every thread has stopped, which on a busy machine is some time after the signal.
     pub fn freeze(&self) {
         self.signal(libc::SIGSTOP);
+        self.await_freeze();
+    }
+
+    pub fn await_freeze(&self) {
         eventually("the node has stopped", || {
             let mut threads = std::fs::read_dir(format!("/proc/{}/task", self.pid.unwrap())).unwrap();
             let stat = |thread: std::fs::DirEntry| std::fs::read_to_string(thread.path().join("stat")).ok();
@@ -145,6 +149,14 @@ impl Cluster {
 
     pub fn up(&self, options: &str) {
         self.run(&format!("up --detach --port {} {options}", self.ports.first));
+    }
+
+    /// Compiles a C file among these tests into a library to preload.
+    pub fn compile_library(&self, source: &str) -> PathBuf {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end").join(source);
+        let library = self.scratch.path().join(source.with_extension("so").file_name().unwrap());
+        succeeds(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source).arg("-ldl"));
+        library
     }
 
     pub fn deploy_contract(&self) -> Client {

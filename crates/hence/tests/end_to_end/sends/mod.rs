@@ -14,6 +14,8 @@ use serde_json::{Value, json};
 use crate::formats::contents;
 use crate::harness::{Client, Cluster, eventually, succeeds};
 
+const APP: &str = include_str!("../../apps/sends/index.ts");
+
 /// A server that keeps every request, for as long as it lives.
 pub struct Mock {
     origin: String,
@@ -81,7 +83,7 @@ pub fn response(status: u16, body: &str) -> Response<String> {
 fn serving(options: &str) -> (Cluster, Client) {
     let cluster = Cluster::unstarted();
     cluster.up(options);
-    let client = cluster.deploy(&cluster.write_app("sends", include_str!("../../apps/sends/index.ts")));
+    let client = cluster.deploy(&cluster.write_app("sends", APP));
     (cluster, client)
 }
 
@@ -320,6 +322,35 @@ fn a_request_whose_connection_is_made_after_a_pause_leaves_only_once_jobs_are_re
     });
     cluster.run("jobs sends --resume");
     eventually("the request leaves", || has_a_request().then_some(()));
+}
+
+#[test]
+#[should_panic(expected = "a request has left after the pause")]
+fn known_issue_a_gateway_that_froze_just_before_writing_a_request_sends_it_after_a_pause() {
+    use std::io::Read;
+
+    let cluster = Cluster::unstarted();
+    let mut up =
+        cluster.command(&format!("up --detach --port {} --storage 3 --serving 1", cluster.ports.first));
+    succeeds(up.env("LD_PRELOAD", cluster.compile_library("sends/frozen_sender.c")));
+    let mut client = cluster.deploy(&cluster.write_app("sends", APP));
+    let (gateway, listener) =
+        (cluster.nodes("gateway").remove(0), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let origin = format!("http://{}", listener.local_addr().unwrap());
+    cluster.run(&format!("allow sends {origin}"));
+    // The gateway must not freeze before it has answered this call.
+    cluster.run("jobs sends --pause");
+    client.call("notify", json!(format!("{origin}/freeze"))).ok();
+    cluster.run("jobs sends --resume");
+    gateway.await_freeze();
+    cluster.run_until_it_succeeds("jobs sends --pause");
+
+    gateway.signal(libc::SIGCONT);
+    // A connection whose permit ended before the write is closed unused.
+    listener.set_nonblocking(true).unwrap();
+    let mut connections = std::iter::from_fn(|| listener.accept().ok());
+    let has_left = connections.any(|(mut it, _)| it.read(&mut [0]).is_ok_and(|read| read > 0));
+    assert!(!has_left, "a request has left after the pause");
 }
 
 /// The receiver answers a first request only after the pause, and keeps that connection open.
