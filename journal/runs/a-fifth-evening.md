@@ -4,3 +4,38 @@
 no wrong answer, no lost write, no call failed by the growth, the shrink or the zone's return, no lapse of the lease of a running gateway that is not cut off, and barriers' p99 within 750 ms?
 
 One machine cannot hold 3,000 loaded nodes. The machines are those of [the third evening](a-third-evening.md), so that the two can be compared.
+
+**It did not pass, but it refused a hundredth as many calls as the third.** No answer was wrong and no write was lost. Of 20.8 million requests, 2,000 were refused and 46 unanswered, all in the 90 s after a zone was cut off.
+Leases still lapse, and at 3,000 nodes nearly every barrier takes over 1.5 s.
+
+## Method
+
+One run of `scripts/evening`, with the release build of 3c245107's code and default settings. There were 4 ledgers, 1,360,000 users and 40,000 requests/s. The 500 machines were in three zones, and took 351 core-hours.
+
+| Machines | Cores each | | Time that the hosts took: median; most | Idle, median |
+|--:|--:|---|--:|--:|
+| 5 | 4 | Controllers and etcd | 10%; 25% | 60% |
+| 12 | 3 | Ledgers | 6%; 18% | 75% |
+| 42 | 4 | Stores | 6%; 26% | 51% |
+| 36 | 4 | Relays | 5%; 20% | 39% |
+| 384 | 2 | Up to eight serving nodes each | 10%; 59% | 32% |
+| 20; 1 | 2; 4 | Drivers; `hence-check record` | 6%; 50% | 62% |
+
+Those shares are over the whole run. The third evening's hosts took 18% from the serving machines, and it had `--lease-ms 2000`, so not all of the gain is the code's.
+The machines' traffic goes through tunnels on their own cores. In one sample at 3,000 nodes, a relay sent 55,000 packets a second to its 1,037 caches, and carrying them took 1.5 cores where Hence took one.
+
+Power was cut to twelve serving hosts, 12 s apart, from second 101, and each was started anew 5 s later. The deploy came at 270, and a ledger's leader was killed at 300. The cut of zone c began at 336, and its healing at 366. The shrink began at 430.
+
+## What happened
+
+| Goal | Seen | |
+|---|---|---|
+| No wrong answer | None. The drivers audited 36,393 posts, and `hence-check` kept every promise that it tried over 71,432 operations | Met |
+| No lost write | None of the 16,217 that `hence-check` had acknowledged | Met |
+| No call fails by the growth or the shrink | None did, nor by the power cuts, the deploy or the leader's death | Met |
+| No call fails by the zone's return | 129 were refused during the cut, 1,091 as the zone returned, and 780 half a minute later | Missed |
+| No lease lapses at a running gateway that is not cut off | 2,692 did, on 309 hosts. Four hosts that lost over half of their time had 811 | Missed |
+| Barriers' p99 within 750 ms | 0.3 to 0.6 s at 300 nodes, and 1.7 to 2.4 s at 3,000. One window at the cut had 15 s | Missed |
+
+All 3,094 starts got a lease, the slowest in 3.7 s. No shard was emptied, but about 450 moved each second at 3,000 nodes. Of all reads, 55% hit. Reads' p99 was 0.2 to 1.1 s at 3,000 nodes before the cut.
+[The report](a-fifth-evening.txt) has every window.
