@@ -12,7 +12,7 @@ use hence_lattice::{Family, Json, Kind, Text};
 
 use crate::engine::pack::{Packed, text};
 use crate::engine::{Cell, Fault, Result, RowKey};
-use crate::import::has_raw_number;
+use crate::import::has_raw_value;
 use crate::layout::scalar::Number;
 use crate::layout::{self, collection, feed};
 
@@ -165,11 +165,8 @@ fn line(kind: Kind, names: &str, written: usize, items: &[String]) -> String {
     let after =
         if kind == Kind::Versions && written > 0 { format!(r#","after":{written}"#) } else { String::new() };
     let holds_json = !matches!(kind, Kind::Counter | Kind::Max | Kind::Set);
-    let raw = if holds_json && items.iter().any(|item| has_raw_number(item)) {
-        r#","rawNumbers":true"#
-    } else {
-        ""
-    };
+    let raw =
+        if holds_json && items.iter().any(|item| has_raw_value(item)) { r#","rawNumbers":true"# } else { "" };
     ["{", names, &after, raw, r#","value":"#, open, &items.join(","), close, "}\n"].concat()
 }
 

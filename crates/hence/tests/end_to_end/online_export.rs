@@ -152,13 +152,13 @@ fn it_follows_a_link_and_says_what_to_name_in_a_volume() {
 fn an_export_with_raw_numbers_is_imported_with_all_their_digits() {
     let source = "import { mutation, register } from 'hence';
         const values = register('values');
-        export const put = mutation((ctx) => values.put(ctx, 'a', ['1e999', '9007199254740993'].map(JSON.rawJSON)));";
+        export const put = mutation((ctx) => values.put(ctx, 'a', ['1e999', '9007199254740993', '-0', '1.50'].map(JSON.rawJSON)));";
     let (cluster, _) = Cluster::serving();
     cluster.deploy(&cluster.write_app("raw", source)).call("put", json!({})).ok();
     cluster.run("export raw out");
     cluster.deploy(&cluster.write_app("copy", source));
     succeeds(cluster.command("import copy").args(files_of_lines(&cluster.scratch.path().join("out"))));
-    assert_eq!(cluster.run("state copy values a"), "[1e999,9007199254740993]");
+    assert_eq!(cluster.run("state copy values a"), "[1e999,9007199254740993,-0,1.50]");
 }
 
 #[test]

@@ -14,7 +14,8 @@ const FIRST_UNSAFE_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Appends well-formed `json` to `out`, or says why no function could have written it.
 ///
-/// A number that JavaScript cannot hold is refused, unless it `is_raw`: then `JSON.rawJSON` wrote it, and it stays as it is.
+/// A number that JavaScript cannot hold is refused. But if it `is_raw`, `JSON.rawJSON` may have written its numbers and strings,
+/// so those stay as they are. Keys do not.
 pub fn write(json: &str, is_raw: bool, out: &mut Vec<u8>) -> Result<(), String> {
     // Where in `out` the keys of all open objects are, and where those of each open object or array begin.
     let (mut keys, mut open) = (SmallVec::<[Range<usize>; 32]>::new(), SmallVec::<[usize; 16]>::new());
@@ -23,7 +24,11 @@ pub fn write(json: &str, is_raw: bool, out: &mut Vec<u8>) -> Result<(), String> 
         match byte {
             b'"' => {
                 last_string = out.len();
-                at += write_string(&json[at..], out);
+                let length = write_string(&json[at..], out);
+                if is_raw && !json[at + length..].trim_start().starts_with(':') {
+                    out.splice(last_string.., bytes[at..at + length].iter().copied());
+                }
+                at += length;
                 continue;
             }
             b'-' | b'0'..=b'9' => {
@@ -79,33 +84,22 @@ fn array_index(key: &[u8]) -> Option<u32> {
     }
 }
 
-/// Whether well-formed `json` has a number that JavaScript cannot hold.
-pub fn has_raw_number(mut json: &str) -> bool {
-    while let Some(at) = json.bytes().position(|byte| byte == b'"' || byte.is_ascii_digit()) {
+/// Whether well-formed `json` has a number or a string that only `JSON.rawJSON` would spell so.
+pub fn has_raw_value(mut json: &str) -> bool {
+    let mut usual = Vec::new();
+    while let Some(at) = json.bytes().position(|byte| matches!(byte, b'"' | b'-' | b'0'..=b'9')) {
         json = &json[at..];
-        if json.starts_with('"') {
-            json = &json[string_length(json.as_bytes())..];
-            continue;
+        usual.clear();
+        let length = match json.starts_with('"') {
+            true => Ok(write_string(json, &mut usual)),
+            false => write_number(json, false, &mut usual),
+        };
+        match length {
+            Ok(length) if usual == json.as_bytes()[..length] => json = &json[length..],
+            _ => return true,
         }
-        let text = number_at(json);
-        if (text.len() > MAX_EXACT_DIGITS || text.contains(['e', 'E'])) && parse_number(text).is_err() {
-            return true;
-        }
-        json = &json[text.len()..];
     }
     false
-}
-
-/// That of the string that `json` begins with.
-fn string_length(json: &[u8]) -> usize {
-    let mut at = 1;
-    while let Some(next) = json.get(at..).and_then(|rest| memchr::memchr2(b'"', b'\\', rest)) {
-        if json[at + next] == b'"' {
-            return at + next + 1;
-        }
-        at += next + 2;
-    }
-    json.len()
 }
 
 /// The number that `json` begins with.
@@ -117,9 +111,7 @@ fn number_at(json: &str) -> &str {
 /// Writes the number that `json` begins with, and returns its length there.
 fn write_number(json: &str, is_raw: bool, out: &mut Vec<u8>) -> Result<usize, String> {
     let text = number_at(json);
-    if text.len() <= MAX_EXACT_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit())
-        || is_raw && parse_number(text).is_err()
-    {
+    if is_raw || text.len() <= MAX_EXACT_DIGITS && text.bytes().all(|byte| byte.is_ascii_digit()) {
         out.extend_from_slice(text.as_bytes());
     } else {
         let number = parse_number(text)?;
@@ -275,13 +267,23 @@ mod tests {
     }
 
     #[test]
-    fn a_raw_number_is_found_outside_strings_and_kept() {
-        assert!(!has_raw_number(r#"{"a\"1e999": ["\\", 1e21, 0.10000000000000001, "9007199254740993"]}"#));
-        for raw in [r#"["\\",-1e999]"#, r#"{"id":9007199254740993,"n":2}"#] {
+    fn a_raw_value_is_found_and_kept() {
+        assert!(!has_raw_value(r#"{"a\"1e999": ["\\", 1e+21, -0.1, "9007199254740993", "\u0001\ud800"]}"#));
+        for raw in [
+            r#"["\\",-1e999]"#,
+            r#"{"id":9007199254740993,"n":2}"#,
+            "-0",
+            "[1.50]",
+            "0.10000000000000001",
+            r#"{"a":"\u0041\/"}"#,
+        ] {
             let mut out = Vec::new();
             write(raw, true, &mut out).unwrap();
-            assert!(has_raw_number(raw) && out == raw.as_bytes(), "{raw}");
+            assert!(has_raw_value(raw) && out == raw.as_bytes(), "{raw}");
         }
+        let mut out = Vec::new();
+        write(r#"{"\u0041" : 1.0}"#, true, &mut out).unwrap();
+        assert_eq!(out, br#"{"A":1.0}"#);
     }
 
     #[test]

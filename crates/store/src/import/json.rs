@@ -69,7 +69,7 @@ struct Fields<'a> {
     /// How many of its key's versions are on the lines before it.
     #[serde(default)]
     after: u32,
-    /// Whether numbers that JavaScript cannot hold are meant as they are written.
+    /// Whether its numbers and strings are meant as they are written.
     #[serde(default)]
     raw_numbers: bool,
 }

@@ -28,7 +28,7 @@ mod staged;
 mod stager;
 
 pub use batch::{BadLine, Batch};
-pub(crate) use canonical::has_raw_number;
+pub(crate) use canonical::has_raw_value;
 pub use command::{ImportError, ImportRequest, Imported, Importer, Input, Next};
 pub use json::{MAX_LINE_BYTES, Schema};
 pub use parallel::Parallelism;
