@@ -329,6 +329,19 @@ mod tests {
         assert_eq!(app.present_name(&"a".into()), "b");
     }
 
+    /// Nothing tells the jobs of the two functions that have had the name apart.
+    #[test]
+    fn no_job_of_a_reused_name_runs_the_renamed_function_after_a_rollback() {
+        let mut app = App::new(code(0, &["a"]), Scale { min: 0, max: 1, idle: Default::default() });
+        let mut both = code(3, &["a"]);
+        both.manifest.functions.extend(code(3, &["b"]).manifest.functions);
+        for (version, new) in (1..).zip([code(1, &["a", "b"]), code(2, &["b"]), both]) {
+            deploy(&mut app, new, &[], version).unwrap();
+        }
+        roll_back(&mut app, CodeId(3), &[], 4).unwrap();
+        assert_eq!(app.present_name(&"a".into()), "a");
+    }
+
     #[test]
     fn a_route_that_gains_a_guard_under_another_name_changes_the_guards() {
         for (route, changes) in [("POST /add/:id", true), ("POST /other/:id", false)] {
