@@ -8,6 +8,20 @@ Three reports say that an app can still get one id twice, or two keys for one re
 Comparing states does not tell them apart either, since both leave one changed. It is no default: the call is refused until the app's author adds the entry, and the error says when not to.
 The entry is now needed less often, as writes that are undone and weak maps of a call's own objects pass without it.
 
+## A listed package's scratch space, or the size of its cache
+
+**No fix is possible without refusing ordinary programs.** Every call starts from the top level as the deploy left it, so a judge sees only what would be a process's first call under Node.
+In each pair, the two calls make the same reads and writes then. Only the first gives a new value in later calls.
+
+| It counts | It is ordinary |
+|---|---|
+| `parse(newText); id = cache.size` | `parse(sameText); report(cache.size)` |
+| `if (!check.errors) check(bad); id = check.errors.push({})` | `check.errors; check(bad); count = check.errors.push({})` |
+| `id = pack(it).byteOffset` | `bytes = pack(it); new DataView(bytes.buffer, bytes.byteOffset)` |
+
+The first and the last do not write at all, so refusing writes cannot catch them, and the last reads what every user of the bytes must. To run each call again on its own changes would tell some apart,
+but the first pair differs only in the arguments of later calls. The choice is between those packages and such counts. `known_issue_the_size_of_a_reviewed_packages_cache_repeats` shows the first.
+
 ## A time or a random number that the top level takes
 
 **It is no bug.** `const run = Math.random()` is a constant, and is the same for all the calls of one process under Node too. The call changes nothing, and gets what the language says.

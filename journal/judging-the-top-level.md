@@ -81,6 +81,6 @@ With debug builds on busy cores, 300,000 objects and closures took 107, 59 and 1
 
 ## What is left
 
-The list is model-labelled, and is as sound as that reading. The names that arktype and the template compilers number are still repeated, as every plain use of those packages advances them,
-and random names would defeat the cache of compiled code. `known_issue_the_names_that_a_reviewed_compiler_numbers_repeat` shows that.
-An app that reaches into a package can still count in its scratch space, or by the size of a cache. Of a table of over 64 entries, only the newest are looked at after each write.
+The list is model-labelled, and is as sound as that reading. The numbers in the names that packages generate [now differ between calls](bugs/generated-names-repeated.md).
+An app that reaches into a package can still count in its scratch space, or by the size of a cache, [which no judge of one call can tell from plain use](ids-that-hence-cannot-judge.md#a-listed-packages-scratch-space-or-the-size-of-its-cache).
+Of a table of over 64 entries, only the newest are looked at after each write.

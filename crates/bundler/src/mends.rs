@@ -1,9 +1,28 @@
 //! Gives fresh random numbers to the packages that would take them from a generator or a counter at their top level,
 //! and keeps chance out of that top level.
 //!
-//! A mend applies to a file only if all its places are found. Any other version is left as it is, so its calls are refused.
+//! A mend applies to a file only if all its places are found. Any other version is left as it is.
 
 use std::borrow::Cow;
+
+/// Code that takes a counter's value and gives the one to go on from, which differs between calls. It is for the names that a
+/// package generates, whose counters every plain use advances. An executor of level 1's release lacks the global.
+macro_rules! counting_from {
+    ($before:literal, $count:literal, $after:literal) => {
+        concat!(
+            $before,
+            "(typeof __henceCountFrom === 'function' ? __henceCountFrom : Number)(",
+            $count,
+            ")",
+            $after
+        )
+    };
+}
+
+const ARK_SCOPES: &[(&str, &str)] = &[(
+    "${anonymousScopeCount++}",
+    counting_from!("${anonymousScopeCount = ", "anonymousScopeCount", ", anonymousScopeCount++}"),
+)];
 
 /// A package's folder, and the texts that are replaced in its files.
 const MENDS: &[(&str, &[(&str, &str)])] = &[
@@ -33,6 +52,48 @@ const MENDS: &[(&str, &[(&str, &str)])] = &[
     (
         "node_modules/lunr/",
         &[("this.id = lunr.TokenSet._nextId", "this.id = Math.random()"), ("lunr.TokenSet._nextId += 1", "")],
+    ),
+    // Only the scope that all of an instance's schemas share has a `_scope`.
+    (
+        "node_modules/ajv/",
+        &[("${ng.index++}", counting_from!("${this._scope && (ng.index = ", "ng.index", "), ng.index++}"))],
+    ),
+    ("node_modules/nunjucks/", &[("'hole_' + sym++", counting_from!("sym = ", "sym", ", 'hole_' + sym++"))]),
+    ("node_modules/nunjucks/", &[(r#""hole_"+s++"#, counting_from!(" s=", "s", r#","hole_"+s++"#))]),
+    // Version 3, and then the parts of version 2.
+    ("node_modules/arktype/", ARK_SCOPES),
+    (
+        "node_modules/arktype/",
+        &[(
+            "(nodeCountsByPrefix[prefix] ?? 0) + 1",
+            counting_from!("", "nodeCountsByPrefix[prefix] ?? 0", " + 1"),
+        )],
+    ),
+    (
+        "node_modules/arktype/",
+        &[("count = nameCounts[baseName] ?? 0", counting_from!("count = ", "nameCounts[baseName] ?? 0", ""))],
+    ),
+    (
+        "node_modules/arktype/",
+        &[(
+            "index = scopeCount++",
+            counting_from!("index = (scopeCount = ", "scopeCount", ", scopeCount++)"),
+        )],
+    ),
+    ("node_modules/@ark/schema/", ARK_SCOPES),
+    (
+        "node_modules/@ark/schema/",
+        &[(
+            "nodeCountsByPrefix[prefix] ??= 0",
+            counting_from!("nodeCountsByPrefix[prefix] = ", "nodeCountsByPrefix[prefix] ?? 0", ""),
+        )],
+    ),
+    (
+        "node_modules/@ark/util/",
+        &[(
+            "${nameCounts[name]++}",
+            counting_from!("${nameCounts[name] = ", "nameCounts[name]", ", nameCounts[name]++}"),
+        )],
     ),
     // It would time the calls of two helpers, so as to skip them when they are frequent.
     ("node_modules/lodash", &[("function shortOut(func) {", "function shortOut(func) { return func;")]),

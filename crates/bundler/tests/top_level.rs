@@ -186,6 +186,20 @@ fn the_check_names_a_direct_change_just_if_its_call_is_refused() {
     }
 }
 
+#[test]
+fn the_numbers_in_a_packages_names_differ_between_calls_and_agree_between_top_levels() {
+    let package = "var sym = 0; exports.name = function () { return 'hole_' + sym++; }";
+    let index = "import { index, mutation, register } from 'hence'; import { name } from 'nunjucks';
+        const first = name(), posts = register('posts');
+        index('all', posts, () => [{ in: first, by: typeof name() }]);
+        export const main = mutation((ctx) => (posts.put(ctx, 'id', 1), [first, name(), name()]))";
+    let bundle = bundle(&[("index.ts", index), ("node_modules/nunjucks/index.js", package)]).unwrap();
+    let mut app = App::load(&bundle, Default::default());
+    let names = (0..20).flat_map(|_| serde_json::from_str::<Vec<String>>(&app.call("main", "{}")).unwrap());
+    let names = std::collections::BTreeSet::from_iter(names);
+    assert!(names.len() == 41 && names.contains("hole_0"), "{names:?}");
+}
+
 /// Their sample calls must not give one value twice.
 const ID_MAKERS: [&str; 9] = [
     "uuid",

@@ -21,6 +21,22 @@ pub struct BuiltIns {
     pub _any_call: Js,
 }
 
+/// The global by which the bundler mends a package that numbers the names in the code which it generates.
+const COUNT_FROM: &str = "__henceCountFrom";
+
+/// Takes such a counter's value, and gives the one to go on from. Each call's count jumps to a random place of its own, once.
+/// The top level's stays as it is, so that all executors agree. A name's number is no chance to a memo or an index.
+fn count_from(arguments: &web::Arguments) -> Attempt<Js> {
+    /// They have equally many digits, so names keep their order.
+    const PLACES: std::ops::Range<u64> = 1_000_000_000_000_000..9_000_000_000_000_000;
+    let (engine, count) = (arguments.engine, arguments.get(0));
+    if engine.running.id().is_none() || count.as_number().is_none_or(|it| it >= PLACES.start as f64) {
+        return Ok(engine.vm.keep(count));
+    }
+    engine
+        .with_host(|host| Ok(Js::number((PLACES.start + host.random() % (PLACES.end - PLACES.start)) as f64)))
+}
+
 pub fn install_globals(engine: &Engine) -> Attempt<()> {
     let (vm, global) = (&engine.vm, engine.vm.global());
     let built_in = |name| vm.property(global.get(), name);
@@ -35,6 +51,9 @@ pub fn install_globals(engine: &Engine) -> Attempt<()> {
     engine.natives.install(vm, built_in("Math")?.get(), "random", Native::Random)?;
     let strings = vm.property(built_in("String")?.get(), "prototype")?;
     engine.natives.install(vm, strings.get(), "localeCompare", Native::LocaleCompare)?;
+    if engine.app.has_word(COUNT_FROM) {
+        engine.natives.install(vm, global.get(), COUNT_FROM, Native::Web(count_from))?;
+    }
     vm.refuse_locales()?;
     // These would run the app's code whenever an error is made, in the middle of any native.
     for hook in ["prepareStackTrace", "stackTraceLimit"] {
