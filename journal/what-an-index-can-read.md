@@ -30,5 +30,4 @@ An index is built again if the app changes a built-in prototype, or any global w
 
 ## What is left
 
-Code that gets `Function` with no word for it, as by `f["constr" + "uctor"]`, can still read a global unnoticed. Counting every global for every index would end that,
-but zod keeps its registry in one, so a change to a schema would close indexes that have nothing to do with it.
+The walk cannot see code get `Function` with no word for it, as by `f["constr" + "uctor"]`. So [a run that compiles code that way is refused](bugs/index-read-a-global-unnoticed.md).

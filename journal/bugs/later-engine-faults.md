@@ -48,7 +48,7 @@ under every operator, dates and regular expressions. They differed only as below
 Eight more of test262's scripts pass, and none fails that passed. The search also compared 40,000 dates that are not in ISO's form. None that Node reads was refused. Some that it refuses are read, and the year `0099` is 99, where Node has 1999.
 `Math`'s functions can differ in the last digit, as the standard allows.
 
-**Left as they are.** These fail loudly: a spread of over 65,535 arguments, and joining an array that holds itself. The other scripts that fail are
+**Left as they are.** The other scripts that fail are
 about sloppy mode, `Atomics`, error types, or the order in which getters, traps and callbacks that change their own input are run.
 
 **Cost.** Not measured. No format or message changed.
@@ -64,4 +64,16 @@ The rest are about sloppy mode, a function's `caller` and its text, syntax that 
 | `"may 1999 1999"` was a date | A second year of over two digits replaced the first |
 | A callback of `Object.groupBy` or `Map.groupBy` had the global object as `this`, its key was converted twice, and its error left the iterator open | Each was so written |
 
-One date of test262's still differs. `"1997-03-08T11:19:10-07"` is read as it is meant, where Node refuses it, and apps may rely on that. `known_issue_a_date_whose_offset_has_no_minutes_is_read` shows it.
+**A last pass** gave dates [a new parser](dates-read-otherwise-than-in-node.md). A call may now spread 131,072 arguments, which is more than Node takes, and an array that holds itself can be joined.
+Sorting an array of one element no longer touches it.
+
+Node 20 still passes 112 scripts that the engine fails. Each was looked at, and none has a form that plain code takes:
+
+| Scripts | About |
+|---|---|
+| 47 | `Atomics.waitAsync`, which needs a timer or a second thread. A function has neither |
+| 5 | A `SharedArrayBuffer` that grows. Making one throws |
+| 3 | The text of a bound function. Deployed indexes' definitions cover that, so it must stay |
+| 57 | Sloppy mode, a function's `caller`, syntax that only one of the two refuses, buffers that are detached or shrunk in the middle of a method, the order of traps and conversions, and one form of date |
+
+`known_issue_a_sloppy_function_has_no_caller` shows one.

@@ -16,7 +16,10 @@ fn index(top_level: &str, used: &str, least: u8, other_code: &str) -> Result<Ind
         ("later.cjs", "exports.get = () => require('./limits.mjs').least"),
         ("limits.mjs", "export const least = LEAST"),
         ("limits.cjs", "exports.least = LEAST"),
-        ("sloppy.cjs", "exports.get = function () { return this['rate_' + 'a'] }"),
+        (
+            "sloppy.cjs",
+            "exports.get = function () { return this['rate_' + 'a'] }; exports.above = { f() { return super.valueOf() } }.f",
+        ),
     ] {
         std::fs::write(folder.path().join(name), text.replace("LEAST", &least.to_string())).unwrap();
     }
@@ -63,6 +66,11 @@ fn every_global_counts_for_code_that_can_get_the_global_object() {
         ("globalThis.rate_a = LEAST", "(0, eval)('rate_' + zone)"),
         ("globalThis.rate_a = LEAST", "zone.at.constructor('return rate_' + zone)()"),
         ("globalThis.rate_a = LEAST; import { get } from './sloppy.cjs'", "get()"),
+        ("globalThis.rate_a = LEAST; import { above } from './sloppy.cjs'", "above()['rate_' + zone]"),
+        (
+            "globalThis.rate_a = LEAST; Object.defineProperty(globalThis, 'all', { get() { return this } })",
+            "all['rate_' + zone]",
+        ),
     ] {
         let index = |least, other_code| index(top_level, used, least, other_code).unwrap();
         assert_ne!(index(1, ""), index(2, ""), "{top_level}");
@@ -91,12 +99,4 @@ fn chance_is_refused_if_the_function_holds_or_names_it_and_otherwise_hides_no_ch
     let index = |least, other_code| index(polyfill, "''['rate_' + zone]", least, other_code).unwrap();
     assert_eq!(index(1, ""), index(1, OTHER_CODE));
     assert_ne!(index(1, ""), index(2, ""));
-}
-
-#[test]
-#[should_panic(expected = "the index counts as unchanged")]
-fn known_issue_a_global_behind_a_disguised_function_constructor_hides_from_a_deploy() {
-    let used = "zone.at['constr' + 'uctor']('return rate_' + zone)()";
-    let index = |least| index("globalThis.rate_a = LEAST", used, least, "").unwrap();
-    assert!(index(1) != index(2), "the index counts as unchanged");
 }

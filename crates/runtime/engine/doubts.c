@@ -78,16 +78,21 @@ static void describe_properties(JSContext *ctx, JSObject *object, struct State *
     }
 }
 
+/* No other call could ask a weak map for an object that this one has made, unless another than the map's maker keeps that. */
+static bool is_private_key(JSObject *map, JSValueConst key) {
+    if (!map->u.map_state->is_weak || !JS_IsObject(key) || is_sealed_object(key))
+        return false;
+    struct Origin origin = JS_VALUE_GET_OBJ(key)->origin;
+    return !origin.is_late && (!origin.is_kept || (origin.package && origin.package == map->origin.package));
+}
+
 static void describe_inside(JSContext *ctx, JSObject *object, struct State *state) {
     struct list_head *link;
     switch (object->class_id) {
     case JS_CLASS_MAP ... JS_CLASS_WEAKSET:
         list_for_each(link, &object->u.map_state->records) {
             JSMapRecord *record = list_entry(link, JSMapRecord, link);
-            /* No other call could ask a weak map for an object that this one has made. */
-            bool is_private = object->u.map_state->is_weak && !record->empty && JS_IsObject(record->key) &&
-                              !is_sealed_object(record->key) && !JS_VALUE_GET_OBJ(record->key)->origin.is_late;
-            if (!record->empty && !is_private)
+            if (!record->empty && !is_private_key(object, record->key))
                 put_value(state, record->key), put_value(state, record->value);
         }
         break;

@@ -50,6 +50,24 @@ static __exception int REPLACES(JS_CopyDataProperties)(JSContext *ctx, JSValue t
     return status;
 }
 
+struct Joining {
+    struct Joining *outer;
+    JSValueConst array;
+};
+
+/* An array that held itself ran out of stack. Other engines give it no text where it comes again. */
+static JSValue REPLACES(js_array_join)(JSContext *ctx, JSValueConst array, int count, JSValueConst *arguments, int is_local) {
+    struct Joining joining = {ctx->rt->extras.joining, array};
+    for (struct Joining *it = joining.outer; it && JS_IsObject(array); it = it->outer) {
+        if (JS_IsObject(it->array) && JS_VALUE_GET_OBJ(it->array) == JS_VALUE_GET_OBJ(array))
+            return js_empty_string(ctx->rt);
+    }
+    ctx->rt->extras.joining = &joining;
+    JSValue text = stock_js_array_join(ctx, array, count, arguments, is_local);
+    ctx->rt->extras.joining = joining.outer;
+    return text;
+}
+
 static int get_element_or_hole(JSContext *ctx, JSValueConst array, int64_t index, JSValue *element) {
     *element = JS_GetPropertyInt64(ctx, array, index);
     return JS_IsException(*element) ? -1 : true;

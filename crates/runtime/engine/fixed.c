@@ -91,7 +91,7 @@ static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSCo
     if (is_loading && (author.is_loader || (origin.owner == PACKAGE && is_package_setting_up(writer))))
         return STANDS;
     if (origin.is_kept)
-        return author.package == origin.package ? STANDS : DOUBTED;
+        return author.package && author.package == origin.package ? STANDS : DOUBTED;
     if (author.package && author.package == origin.given_to)
         owner = 1 << origin.given_owner;
     else if (!author.package || author.package != origin.package)
@@ -114,8 +114,10 @@ static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSCo
 static void judge(JSContext *ctx, int kind, void *thing) {
     bool is_loading = ctx->rt->extras.draft.is_loading;
     JSStackFrame *frame = ctx->rt->current_stack_frame;
-    if ((is_loading && ORIGIN(thing).is_late) || is_lazy_built_in(ctx, frame))
+    if (is_loading && ORIGIN(thing).is_late)
         return;
+    if (is_lazy_built_in(ctx, frame))
+        return is_loading ? (void)0 : note_keeping(ctx, frame, thing);
     JSStackFrame *writer = authored(frame);
     enum Verdict verdict = verdict_on(ctx, writer, kind, thing);
     if (verdict >= DOUBTED)

@@ -1,7 +1,8 @@
 /* What a reviewed package makes during a call, and keeps in its top level, is fixed for all other code from then on.
 
    Under Node the next call would be handed the same object, so an app could count in it. A trusted write notes the thing that it
-   changes, and when the package returns, all that it has made and left there is guarded. */
+   changes, and when the package returns, all that it has made and left there is guarded. So is what a built-in makes on first
+   use, such as a URL's `searchParams`, which no package owns. */
 
 /* Of a large table, only so many of the newest entries are looked at. */
 #define NEWEST_ENTRIES 64
@@ -35,6 +36,7 @@ static void note_keeping(JSContext *ctx, JSStackFrame *writer, void *thing) {
     JS_REF_COUNT(thing)++;
 }
 
+/* 0 for a built-in, whose objects bear the number of whoever called it. */
 static _Thread_local uint8_t keeping_package;
 
 /* It goes through closures' variables, which only their own code can write. */
@@ -46,8 +48,9 @@ static bool is_newly_kept(void *parent, void *child) {
     JSObject *object = child;
     bool is_collection = object->class_id == JS_CLASS_MAP || object->class_id == JS_CLASS_SET;
     bool is_plain = object->class_id == JS_CLASS_OBJECT || object->class_id == JS_CLASS_ARRAY || js_class_has_bytecode(object->class_id);
-    if (object->origin.package != keeping_package || !(is_collection || is_plain))
+    if ((keeping_package && object->origin.package != keeping_package) || !(is_collection || is_plain))
         return false;
+    object->origin.package = keeping_package;
     IS_INSIDE_GUARDED(object) = is_collection;
     return IS_GUARDED(object) = object->origin.is_kept = true;
 }

@@ -177,3 +177,33 @@ int hence_maker(JSValueConst value) {
     struct Origin origin = JS_VALUE_GET_OBJ(value)->origin;
     return origin.owner != PACKAGE ? 2 : origin.package != 0;
 }
+
+/* Any function leads to `Function`, by a key that no reading of the code could foresee, and compiled code can read any global.
+   So while an index's function runs, it may compile only within code for which the walk has counted them all. */
+
+/* In `index/reach.rs`. */
+bool hence_opens_globals(const char *code, size_t length, bool is_strict);
+
+static void note_compiler(JSContext *ctx) {
+    struct IndexRun *run = &ctx->rt->extras.index_run;
+    if (!run->is_running)
+        return;
+    for (JSStackFrame *frame = ctx->rt->current_stack_frame; frame && frame != run->caller; frame = frame->prev_frame) {
+        JSFunctionBytecode *code = code_of(frame);
+        /* If the function can load an ES module, all the app's code counts. */
+        bool is_module = code && code->author.begins_load && !code->author.is_loader;
+        if (is_module || (code && code->source && hence_opens_globals(code->source, code->source_len, code->is_strict_mode)))
+            return;
+    }
+    run->has_hidden_compiler = true;
+}
+
+void hence_begin_index_run(JSRuntime *rt) {
+    rt->extras.index_run = (struct IndexRun){true, .caller = rt->current_stack_frame};
+}
+
+/* Whether it has compiled code elsewhere. */
+bool hence_end_index_run(JSRuntime *rt) {
+    rt->extras.index_run.is_running = false;
+    return rt->extras.index_run.has_hidden_compiler;
+}

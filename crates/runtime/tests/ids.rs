@@ -301,12 +301,37 @@ fn a_reviewed_package_may_fill_in_what_it_was_given_but_not_count_in_it() {
 }
 
 #[test]
-#[should_panic(expected = "name(): ")]
-fn known_issue_the_names_that_a_reviewed_compiler_numbers_repeat() {
-    let (file, package) =
-        ("node_modules/arktype/a.js", "let count = 0; export const name = () => `type${++count}`");
-    assert_refused(
-        &answer(file, package, &format!("import {{ name }} from '{file}'"), "return name()"),
-        "name()",
+fn what_a_url_makes_on_first_use_is_as_fixed_as_the_url() {
+    let (file, package) = ("node_modules/zod/a.js", "export const read = (url) => url.searchParams.get('b')");
+    let top_level = format!(
+        "import {{ read }} from '{file}'; const api = new URL('http://a/?b=1'), counts = new WeakMap()"
     );
+    for first_use in ["", "read(api);", "api.searchParams; await 0;"] {
+        let call = |body| {
+            answer(file, package, &top_level, &format!("{first_use} const it = api.searchParams; {body}"))
+        };
+        for body in ["it.n = (it.n ?? 0) + 1", "Object.setPrototypeOf(it, { n: 1 })", "counts.set(it, 1)"] {
+            assert_refused(&call(body), body);
+        }
+        let body = "const own = new URL(api); own.searchParams.n = 1; own.searchParams.set('c', 2);
+            return [...it, new URLSearchParams(it).size, own.search].join()";
+        assert_eq!(call(body), r#""b,1,1,?b=1&c=2""#);
+    }
+}
+
+#[test]
+fn a_weak_map_cannot_count_under_an_object_that_a_reviewed_package_keeps() {
+    let (file, package) = ("node_modules/zod/a.js", "let made; export const shared = () => made ??= {}");
+    let top_level = format!("import {{ shared }} from '{file}'; const counts = new WeakMap()");
+    let body = "counts.set(shared(), (counts.get(shared()) ?? 0) + 1)";
+    assert_refused(&answer(file, package, &top_level, body), body);
+}
+
+#[test]
+#[should_panic(expected = "cache.size: ")]
+fn known_issue_the_size_of_a_reviewed_packages_cache_repeats() {
+    let file = "node_modules/mustache/a.js";
+    let package = "export const cache = new Map(), parse = (text) => cache.set(text, [text])";
+    let top_level = format!("import {{ cache, parse }} from '{file}'");
+    assert_refused(&answer(file, package, &top_level, "parse(ctx.uuid()); return cache.size"), "cache.size");
 }

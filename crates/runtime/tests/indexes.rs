@@ -84,6 +84,35 @@ fn an_engine_whose_top_level_gives_an_index_another_constant_refuses_its_puts() 
     assert!(app.host.values.is_empty());
 }
 
+/// A deploy has counted the globals only for the code that has such a name.
+#[test]
+fn an_indexs_function_compiles_code_only_under_a_name_that_a_deploy_looks_for() {
+    let hidden = "zone.at['constr' + 'uctor']('return rate_' + zone)()";
+    for (used, is_refused) in [
+        (hidden.into(), true),
+        (format!("(() => {{ try {{ return {hidden} }} catch {{}} }})()"), true),
+        ("Compiler('return rate_a')()".into(), true),
+        ("run('rate_a')".into(), true),
+        ("zone.at.constructor('return rate_' + zone)()".into(), false),
+        ("((text) => eval(text))('rate_a')".into(), false),
+        ("Function('return rate_a')()".into(), false),
+        ("compiled()".into(), false),
+    ] {
+        let mut app = App::new(&format!(
+            "import {{ index }} from 'hence';
+             globalThis.rate_a = 1;
+             const Compiler = Function.bind(null), run = eval, compiled = Function('return rate_a');
+             index('all', registers, (zone) => [{{ get in() {{ return `${{{used}}}` }} }}]);
+             export const put = mutation((ctx, zone) => (Function('')(), registers.put(ctx, 'id', zone), {hidden}));"
+        ));
+        let answer = app.call("put", r#""a""#);
+        assert!(
+            if is_refused { answer.contains("by another name") } else { answer == "1" },
+            "{used}: {answer}"
+        );
+    }
+}
+
 #[test]
 fn a_stream_fetches_few_large_values_before_it_asks_for_a_lower_limit() {
     let mut app = App::new(

@@ -362,13 +362,27 @@ fn a_sloppy_function_stays_in_its_block_if_a_later_declaration_has_its_name() {
 
 /// The standard leaves these to the engine, and the guide states them.
 #[test]
-fn what_only_v8_allows_throws() {
-    for code in ["Math.max(...Array(70000).fill(1))", "const all = [1]; all.push(all); all.join()"] {
-        assert_eq!(
-            evaluate(&format!("try {{ {code} }} catch (error) {{ return error.name }}")),
-            r#""RangeError""#
-        );
-    }
+fn a_call_spreads_as_many_arguments_as_in_node_and_more_throw() {
+    let code = "const all = Array(125000).fill(1), count = function () { return arguments.length };
+        const rest = async (first, ...others) => others.length + first, sloppy = Function('first', 'return arguments.length');
+        return [[].push(...all), count.bind(null)(...all), await rest(...all), sloppy(...all), new Array(...all).length].join()";
+    assert_eq!(evaluate_at_length(code), format!("{:?}", ["125000"; 5].join(",")));
+    let code = "try { Math.max(...Array(140000).fill(1)) } catch (error) { return error.name }";
+    assert_eq!(evaluate_at_length(code), r#""RangeError""#);
+}
+
+#[test]
+fn an_array_that_holds_itself_is_joined_without_that_element() {
+    let code =
+        "const twice = [2], all = [1, twice, twice]; all.push([all, 3]); return [all.join('-'), `${all}`]";
+    assert_eq!(evaluate(code), r#"["1-2-2-,3","1,2,2,,3"]"#);
+}
+
+#[test]
+#[should_panic(expected = "differs from Node")]
+fn known_issue_a_sloppy_function_has_no_caller() {
+    let code = "return Function('function inner() { return typeof inner.caller } return inner()')()";
+    assert_eq!(evaluate(code), r#""function""#, "it differs from Node");
 }
 
 #[test]
@@ -389,8 +403,36 @@ fn group_by_converts_a_key_once_gives_no_this_and_closes_its_iterator() {
 }
 
 #[test]
-#[should_panic(expected = "differs from Node")]
-fn known_issue_a_date_whose_offset_has_no_minutes_is_read() {
-    let code = "export const main = query(() => Date.parse('1997-03-08T11:19:10-07'))";
-    assert_eq!(App::new(code).call("main", "{}"), "null", "it differs from Node");
+fn a_text_that_is_not_in_isos_form_is_the_date_that_it_is_in_node_or_none() {
+    for (text, date) in [
+        ("Fri, 31 Jan 2020 10:00:00 EST", "2020-01-31T15:00"),
+        ("Fri Jan 31 2020 10:00:00 GMT+0530 (India (Standard) Time)", "2020-01-31T04:30"),
+        ("January 31, 2020 10:30 pm", "2020-01-31T22:30"),
+        ("1/31/20 12:05 AM", "2020-01-31T00:05"),
+        ("31-Jan-99", "1999-01-31T00:00"),
+        ("2020.1.31 GMT-8", "2020-01-31T08:00"),
+        ("0099/1/31", "1999-01-31T00:00"),
+        ("Jan 2020 31", "2020-01-31T00:00"),
+        ("room 12", "2001-12-01T00:00"),
+        ("2020-01-31 10:00 CET", ""),
+        ("31st January 2020", ""),
+        ("13:00 PM 1/31/2020", ""),
+        ("2020-01-31+01:00", ""),
+        ("2020-1-31T10:00", ""),
+        ("2020-01-31T25:00", ""),
+        ("31/1/2020", ""),
+        ("room12", ""),
+        ("1580464800", ""),
+    ] {
+        let found = evaluate(&format!("return new Date('{text}').toJSON()?.slice(0, 16) ?? ''"));
+        assert_eq!(found, format!("{date:?}"), "{text}");
+    }
+}
+
+#[test]
+fn the_forms_of_iso_8601_that_node_lacks_are_read_too() {
+    for (time, since_ten) in [("03:00:00-07", 0), ("10:00:00,5Z", 500), ("10:00:00.0123456789Z", 12)] {
+        let code = format!("return Date.parse('2020-01-31T{time}') - Date.UTC(2020, 0, 31, 10)");
+        assert_eq!(evaluate(&code), since_ten.to_string(), "{time}");
+    }
 }

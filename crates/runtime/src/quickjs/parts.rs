@@ -9,6 +9,8 @@ use super::{Attempt, Js, Ref, Type, Vm, call_native};
 unsafe extern "C" {
     fn hence_parts(context: *mut sys::JSContext, value: sys::JSValue, native: *const c_void) -> sys::JSValue;
     fn hence_maker(object: sys::JSValue) -> c_int;
+    fn hence_begin_index_run(runtime: *mut sys::JSRuntime);
+    fn hence_end_index_run(runtime: *mut sys::JSRuntime) -> bool;
 }
 
 #[derive(Clone, Copy, PartialEq, Hash)]
@@ -22,6 +24,12 @@ pub enum PartKind {
     Source,
     /// Something that cannot be read, such as an iterator's place.
     Unknown,
+}
+
+impl PartKind {
+    pub fn is_accessor(self) -> bool {
+        matches!(self, PartKind::Property(flags) if flags as u32 & sys::JS_PROP_TMASK == sys::JS_PROP_GETSET)
+    }
 }
 
 pub struct Part {
@@ -59,6 +67,13 @@ impl Ref<'_> {
 }
 
 impl Vm {
+    /// Runs an index's function, and says whether it has compiled code where a walk of its parts would not expect that.
+    pub fn watching_compilers<T>(&self, run: impl FnOnce() -> T) -> (T, bool) {
+        // SAFETY: the runtime is alive, and the frame that it notes is only compared.
+        unsafe { hence_begin_index_run(self.runtime) };
+        (run(), unsafe { hence_end_index_run(self.runtime) })
+    }
+
     /// Of an object or a symbol, once the top level is sealed. Those of `null` are the built-in prototypes. It runs no JavaScript.
     pub fn parts(&self, value: Ref) -> Attempt<Vec<Part>> {
         // SAFETY: the call only borrows `value`, and only compares the address.

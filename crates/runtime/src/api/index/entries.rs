@@ -15,6 +15,7 @@ use crate::report::report_of;
 const MAX_ENTRIES: u32 = 256;
 /// For an entry's `in`, `by`, id and field, as they are spelt.
 const MAX_ENTRY_BYTES: usize = MAX_NAME_BYTES - 8;
+const ID_LIMIT: &str = "under 1,000 bytes, of which U+0000 to U+0002 take two each";
 
 pub struct Record<'a> {
     pub id: &'a str,
@@ -114,21 +115,39 @@ fn run(engine: &Engine, index: &Index, &Record { id, field, value }: &Record) ->
         Listing::Function(function) => function,
         Listing::Changes(shards) => {
             let entry = Entry::in_stream(id, *shards);
-            let too_long = || must_be(&engine.vm, ErrorKind::Range, "an id", "under 1,000 bytes");
+            let too_long = || must_be(&engine.vm, ErrorKind::Range, "an id", ID_LIMIT);
             return if entry.fits(id, field) { Ok(vec![entry]) } else { Err(too_long()) };
         }
     };
     let (vm, chances) = (&engine.vm, || (engine.vm.clock_reads(), engine.memo.chances()));
     let (before, names) =
         (chances(), [vm.string(id)?, if index.is_map() { vm.string(field)? } else { Js::UNDEFINED }]);
-    let given = vm.call(function.get(), Ref::UNDEFINED, &[value, names[0].get(), names[1].get()])?;
+    let (given, has_hidden_compiler) = vm.watching_compilers(|| {
+        let given = vm.call(function.get(), Ref::UNDEFINED, &[value, names[0].get(), names[1].get()])?;
+        entries_in(vm, given.get(), id, field)
+    });
+    let entries = given?;
+    if has_hidden_compiler {
+        return Err(vm.throw_error(
+            "its function compiled code by another name than `Function` or `eval`, so a deploy could not tell what it reads: \
+             use one of those names there",
+        ));
+    }
+    match chances() == before {
+        true => Ok(entries),
+        false => Err(vm.throw_error("its function used the time or a random number: put that in the record")),
+    }
+}
+
+/// Reads what an index's function has returned, which may run its getters.
+fn entries_in(vm: &Vm, given: Ref, id: &str, field: &str) -> Attempt<Vec<Entry>> {
     let misshapen = || must_be(vm, ErrorKind::Type, "what its function returns", "an array of { in, by }");
-    let count = if given.get().is_array() { vm.length(given.get())? } else { return Err(misshapen()) };
+    let count = if given.is_array() { vm.length(given)? } else { return Err(misshapen()) };
     if count > MAX_ENTRIES {
         return Err(vm.throw_error(&format!("a record may have {MAX_ENTRIES} entries, and this has {count}")));
     }
     let entry = |at| {
-        let entry = vm.element(given.get(), at)?;
+        let entry = vm.element(given, at)?;
         if entry.get().type_of() != Type::Object {
             return Err(misshapen());
         }
@@ -150,11 +169,7 @@ fn run(engine: &Engine, index: &Index, &Record { id, field, value }: &Record) ->
             false => Ok(entry),
         }
     };
-    let entries = (0..count).map(entry).collect::<Attempt<_>>()?;
-    match chances() == before {
-        true => Ok(entries),
-        false => Err(vm.throw_error("its function used the time or a random number: put that in the record")),
-    }
+    (0..count).map(entry).collect()
 }
 
 /// Takes an array of parts, or one part.

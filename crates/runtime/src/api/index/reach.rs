@@ -2,6 +2,7 @@
 //!
 //! The walk takes the engine's own account of each object, and begins from the function and from the built-in prototypes.
 //! It leaves out only a weak entry whose key it has not met, and a global that no code names while none can get the global object.
+//! Code could still come by `Function` under a name that it puts together, so `engine/parts.c` watches for that as the function runs.
 //!
 //! Invariant: **what it cannot read counts as changed whenever any of the app's code has.**
 
@@ -16,8 +17,28 @@ use super::Listing;
 use crate::engine::Engine;
 use crate::quickjs::{Attempt, Characters, Js, Maker, Part, PartKind, Ref, Type};
 
-/// Code with one of these can get the global object, and so any global. A sloppy `this` can too.
-const WAYS_TO_THE_GLOBAL_OBJECT: [&str; 2] = ["eval", "Function"];
+fn words_of(code: &str) -> impl Iterator<Item = &str> {
+    let is_letter = |it: char| it.is_alphanumeric() || !it.is_ascii() || "_$".contains(it);
+    code.split(move |it| !is_letter(it) || it.is_whitespace())
+}
+
+/// Whether code may get the global object without naming it, and so read any global.
+fn opens_globals(code: &str, is_strict: bool) -> bool {
+    let opens =
+        |word| matches!(word, "eval" | "Function") || (!is_strict && matches!(word, "this" | "super"));
+    // Any function's constructor is `Function`.
+    words_of(code).any(opens)
+        || code.match_indices("constructor").any(|(at, _)| code[..at].ends_with(['.', '"', '\'', '`']))
+}
+
+/// # Safety
+///
+/// `code` has so many bytes.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn hence_opens_globals(code: *const u8, length: usize, is_strict: bool) -> bool {
+    // SAFETY: as above.
+    opens_globals(&String::from_utf8_lossy(unsafe { std::slice::from_raw_parts(code, length) }), is_strict)
+}
 
 /// What one run of the top level has made of it.
 pub struct Reach {
@@ -120,11 +141,14 @@ impl<'a> Walk<'a> {
         })
     }
 
-    fn take(&mut self, Held { holder, part, .. }: Held) -> Attempt<()> {
+    fn take(&mut self, Held { holder, is_built_in, part }: Held) -> Attempt<()> {
         let (key, value) = (self.meet(&part.key)?, self.meet(&part.value)?);
         let links = hash_of((holder, part.kind, key.links, value.links));
         self.reach.lines.push(Line { links, contents: hash_of((key.contents, value.contents)) });
         self.has_global_object |= key.links == 1 || value.links == 1;
+        // A bare name may run an accessor with the global object as its `this`.
+        let is_added = part.value.get().maker().is_some_and(|it| it != Maker::Platform);
+        self.has_global_object |= is_built_in && part.kind.is_accessor() && is_added;
         self.reach.has_unknown |= part.kind == PartKind::Unknown;
         if part.kind == PartKind::Source {
             self.read_code(
@@ -136,17 +160,12 @@ impl<'a> Walk<'a> {
     }
 
     fn read_code(&mut self, code: &str, is_strict: bool) {
-        let is_letter = |it: char| it.is_alphanumeric() || !it.is_ascii() || "_$".contains(it);
-        for word in code.split(|it| !is_letter(it) || it.is_whitespace()) {
-            self.has_global_object |=
-                WAYS_TO_THE_GLOBAL_OBJECT.contains(&word) || (word == "this" && !is_strict);
+        for word in words_of(code) {
             if !self.words.contains(word) {
                 self.words.insert(word.into());
             }
         }
-        // Any function's constructor is `Function`.
-        self.has_global_object |=
-            code.match_indices("constructor").any(|(at, _)| code[..at].ends_with(['.', '"', '\'', '`']));
+        self.has_global_object |= opens_globals(code, is_strict);
         // The bundler's loaders. What an ES module imports is not known here.
         self.reach.has_unknown |= code.contains("import.meta") || code.contains("__require(");
         for (at, _) in code.match_indices("__script(") {
