@@ -57,5 +57,4 @@ So the run meets the aim, and its worst windows miss it. What is left for writes
 - The stand-in changes no message on a request's path, and no stored format. No release has yet changed a folder's format across a level.
 - The ledger folder's mark is a fingerprint of types. Twice in one day a change that stored the same bytes altered it, and earlier ledgers were refused until it was pinned again.
 - Tokens have no entry in the record, as they are bytes to the fingerprint.
-- Members of etcd are not in the map, so `hence upgrade finalise` does not know their builds. One that is left on the old release cannot be admitted until it is upgraded.
-  A running member is only etcd, so what counts is the program that its machine starts next, which nothing can ask. To exempt `hence etcd` from levels would let a finalised cluster talk to the old release, and only put the same wait off by one more.
+- Members of etcd are not in the map, so at first `hence upgrade finalise` did not know their builds. [Their names now show it](bugs/finalising-ignored-etcd.md).

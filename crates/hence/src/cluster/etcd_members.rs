@@ -6,12 +6,15 @@ use std::net::{IpAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use hence_registry::Member;
 use hence_wire::Address;
+use hence_wire::level::Level;
 use hence_wire::message::admin::{Command, Reply};
 
 use super::{Cluster, Etcd, ask};
 use crate::commands::{resolve, unbracketed};
 
+const BEFORE_LEVEL: &str = "+level";
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
 /// Name servers may keep an old answer for a minute or so.
@@ -34,6 +37,21 @@ impl EtcdMember {
 
     pub fn name(&self) -> String {
         format!("{}-{}", self.host, self.port)
+    }
+
+    /// The name under which this build starts a member. etcd lists it, which shows the others what runs there.
+    pub fn with_level(name: &str) -> String {
+        format!("{name}{BEFORE_LEVEL}{}", Level::NEWEST.0)
+    }
+
+    /// The newest level of the build that last started this member, if that is the one `listed` and `hence etcd` runs it.
+    pub fn started_at(&self, listed: &Member) -> Option<Level> {
+        let rest = listed.name.strip_prefix(&self.name()).filter(|_| listed.peer_url == self.peer_url())?;
+        Some(
+            rest.split_once(BEFORE_LEVEL)
+                .and_then(|(_, level)| level.parse().ok())
+                .map_or(Level::FIRST, Level),
+        )
     }
 
     pub fn peer_url(&self) -> String {

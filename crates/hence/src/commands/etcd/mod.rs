@@ -257,11 +257,9 @@ fn files_in(folder: &Path, extension: &str) -> Result<Vec<PathBuf>> {
 
 /// The arguments with which etcd never founds anything.
 fn as_existing(own: &EtcdMember, members: &[Member]) -> Vec<String> {
-    vec![
-        format!("--name={}", own.name()),
-        initial_cluster(members),
-        "--initial-cluster-state=existing".into(),
-    ]
+    let (name, mut members) = (EtcdMember::with_level(&own.name()), members.to_vec());
+    members.iter_mut().filter(|it| it.peer_url == own.peer_url()).for_each(|it| it.name.clone_from(&name));
+    vec![format!("--name={name}"), initial_cluster(&members), "--initial-cluster-state=existing".into()]
 }
 
 fn initial_cluster(members: &[Member]) -> String {

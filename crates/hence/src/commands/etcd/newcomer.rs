@@ -28,7 +28,7 @@ pub fn wait(
     planned: &[EtcdMember],
     own: &EtcdMember,
 ) -> Result<Vec<String>> {
-    let founder_name = format!("{}-{}", own.name(), crate::random_hex::<8>());
+    let founder_name = EtcdMember::with_level(&format!("{}-{}", own.name(), crate::random_hex::<8>()));
     let newcomer = Newcomer { cluster, members: Members::new(config)?, planned, own, founder_name };
     let answer = |_| Reply::EmptyDisk { name: newcomer.founder_name.clone() };
     answer_while(cluster, own, answer, || newcomer.wait_for_a_seat())
@@ -49,7 +49,7 @@ struct Newcomer<'a> {
     members: Members,
     planned: &'a [EtcdMember],
     own: &'a EtcdMember,
-    /// Its usual name, and a random number.
+    /// Its usual name, a random number and its build's level.
     founder_name: String,
 }
 
@@ -167,8 +167,7 @@ impl Newcomer<'_> {
 
     fn as_replacement(&self, mut members: Vec<Member>) -> Vec<String> {
         for (index, member) in members.iter_mut().enumerate() {
-            let is_own = member.peer_url == self.own.peer_url();
-            member.name = if is_own { self.own.name() } else { format!("other-{index}") };
+            member.name = format!("other-{index}");
         }
         as_existing(self.own, &members)
     }

@@ -1,11 +1,12 @@
 //! `hence upgrade finalise`: takes the cluster to this build's [level](hence_wire::level).
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use hence_registry::{Member, Members};
 use hence_wire::level::Level;
 use hence_wire::message::admin::{Edit, RoleStatus, Status};
 use itertools::Itertools;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, EtcdMember};
 use crate::terminal::print;
 
 /// How many nodes a message names.
@@ -14,6 +15,11 @@ const NAMED: usize = 10;
 pub fn finalise(cluster: &Cluster) -> Result<()> {
     let status = cluster.status()?;
     check(&status, Level::NEWEST)?;
+    if let Some(etcd) = cluster.description.etcd.as_ref().filter(|_| status.map.level < Level::NEWEST) {
+        let listed =
+            Members::new(&cluster.etcd_config(etcd))?.list().context("cannot list etcd's members")?;
+        check_etcd(&EtcdMember::all(etcd), &listed, Level::NEWEST)?;
+    }
     // Even if this controller has the level already, an earlier try may have left others without it.
     let map = cluster.edit(Edit::Finalise(Level::NEWEST))?;
     print(format!("The cluster is at {}, and builds that do not know it cannot join", map.level));
@@ -43,6 +49,18 @@ fn check(status: &Status, level: Level) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a `hence etcd` that the `level` would shut out has last started some member.
+fn check_etcd(planned: &[EtcdMember], listed: &[Member], level: Level) -> Result<()> {
+    let is_older =
+        |it: &&EtcdMember| listed.iter().filter_map(|its| it.started_at(its)).any(|its| its < level);
+    let older = planned.iter().filter(is_older).join(", ");
+    ensure!(
+        older.is_empty(),
+        "the release before has started etcd at {older}. Restart `hence etcd` there on this one first"
+    );
+    Ok(())
+}
+
 /// Says how far an upgrade has got, if one is under way.
 pub fn progress(status: &Status) -> Option<String> {
     let running = || status.roles.iter().filter(|role| role.up);
@@ -66,6 +84,21 @@ fn names(status: &Status, test: impl Fn(&RoleStatus) -> bool) -> String {
 mod tests {
     use super::*;
     use crate::cluster::tests::status_with_store;
+
+    #[test]
+    fn a_member_of_etcd_must_have_been_started_by_the_new_release_unless_hence_does_not_run_it() {
+        let planned = [EtcdMember { host: "a".into(), port: 2379, scheme: "https" }];
+        let passes = |name: &str, level| {
+            let listed = Member { id: 1, name: name.into(), peer_url: planned[0].peer_url() };
+            check_etcd(&planned, &[listed], level).is_ok()
+        };
+        for name in ["a-2379", "a-2379-0123456789abcdef"] {
+            assert!(!passes(name, Level::NEWEST));
+            let marked = EtcdMember::with_level(name);
+            assert!(passes(&marked, Level::NEWEST) && !passes(&marked, Level(Level::NEWEST.0 + 1)));
+        }
+        assert!(passes("infra0", Level::NEWEST));
+    }
 
     #[test]
     fn a_store_must_be_up_and_on_the_new_release() {

@@ -1,6 +1,6 @@
 //! `hence upgrade`: restarts a cluster on this build, once it has found that this build can take it over.
 //!
-//! The checks ask no node, as the running build may be one that refuses this one. They read the registry and the nodes' folders,
+//! The checks need no node, as the running build may be one that refuses this one. They read the registry and the nodes' folders,
 //! and change neither.
 
 mod finalise;
@@ -16,6 +16,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use hence_causal::Time;
 use hence_registry::Backend;
 use hence_runtime::{Limits, Runtime};
+use hence_wire::level::Level;
 use hence_wire::map::{CodeId, Map, Node, Role};
 use hence_wire::message::invoke::Bundle;
 
@@ -114,6 +115,15 @@ impl Upgrade {
             self.nodes(cluster).and_then(|nodes| Ok((check_nodes_and_apps(cluster, &nodes)?, nodes.len())));
         let (map, folders) =
             checked.context("this build cannot take over the cluster, which is as it was")?;
+        if map.level == Level(1)
+            && cluster.description.local.is_none()
+            && let Err(error) =
+                cluster.status().and_then(|it| serving::count_before_upgrade(&cluster.dir, &it))
+        {
+            eprintln!(
+                "The serving machines were not counted, so give `hence upgrade wait` --serving N: {error:#}"
+            );
+        }
         drop(checking);
         print(format!("This build opens {folders} nodes' folders, and loads {} apps", map.apps.len()));
         Ok(())

@@ -59,7 +59,7 @@ pub fn wait_until_whole(
     serving: Option<usize>,
     patience: Duration,
 ) -> Result<()> {
-    let mut first_frontier = None;
+    let (mut first_frontier, before) = (None, super::serving::counted_before_upgrade(&cluster.dir)?);
     wait("Waiting until the cluster is whole", patience, || {
         started.check()?;
         Ok(match cluster.status() {
@@ -68,7 +68,7 @@ pub fn wait_until_whole(
                 let since = *first_frontier.get_or_insert(status.frontier);
                 started_but_unheard(&status, &started)
                     .or_else(|| shortcoming(&status, since))
-                    .or_else(|| super::serving::absence(&status, serving))
+                    .or_else(|| super::serving::absence(&status, serving, &before))
             }
             Err(error) => Some(error.to_string()),
         })
