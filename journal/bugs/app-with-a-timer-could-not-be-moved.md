@@ -12,4 +12,4 @@ While writing the steps down as one page, another gap showed: calls that were ru
 
 **The test.** `an_app_whose_timer_schedules_jobs_is_moved_by_the_manuals_commands` runs the page's commands in a shell. `the_export_of_a_stopped_app_waits_for_its_last_calls`.
 
-**The cost.** A mistyped name with `--max 0` now makes an empty app, where it was an error. The command says that it has.
+**A mistyped name** with `--max 0` then made an empty app and succeeded, while the app that was meant went on serving through its export. An independent reading found that. So the command needs `--new` to make an app, unless the cluster has none that could have been meant: `a_mistyped_name_does_not_pass_for_the_stop_of_an_app`.

@@ -1,18 +1,23 @@
-# After a restore, a stream's receiver kept lost records
+## Streams that the backup never knew
 
-**Found by** a reading of the guide, which told the operator to empty the receiver.
+An independent test restored to a date before a stream's first deploy, and deployed it again. The first fix noted the streams in the backup's newest map too. That missed newer apps, and any stream that was newer than the whole backup.
+No file that survives can show those. So the map now keeps the earliest cut that the cluster was restored to, and each stream that an app gains there begins rewound. That replaces the look at the newest map.
 
-**How it showed.** A reader went on from a restored cluster without an error. Its receiver kept the records that were made or changed after the backup's date, and lacked those that were deleted after it.
+| Turned down | Why |
+|---|---|
+| Serve no reader until the backup has the stream | A backup that lags would stop readers, and one that was stopped or copied earlier still knows nothing |
+| Let a deploy that renames a stopped stream pass, as 424dc34a's guide renames one | The renaming may itself be in the lost history |
+| End the rule some days after the restore | Old code can be deployed again at any time |
 
-**Cause.** Nothing in the restored cluster can name those records, and readers keep no position that it could refuse.
+**Cost.** In a cluster that has ever been restored, each new stream needs one command, which its deploy prints.
 
-**Fix.** The receiver can name them, as it stores each record's version. A restore notes its cut beside each stream, and gateways answer that stream's readers with `409 stream_rewound`.
-Once the receiver has dropped the versions above the cut, `hence changes --rewound` lets readers go on and builds the stream again, which gives the dropped records as the cluster has them.
-Doing that unasked would need a new kind of item, which the readers that users have written would take for a record.
+## Lost ids
 
-**Test.** `after_a_restore_no_reader_goes_on…` in `crates/hence/tests/end_to_end/changes.rs`.
+A record and the stream's line for it have one id, and so are lost together. A second list of ids elsewhere would cost every put, and a lost span could cover both.
+The receiver has the only other list. So `hence storage delete` stops every stream, and `hence changes --ids` gives each of the receiver's ids an entry, which a reader gets as a deletion if it has no record. The receiver serves throughout.
+Ids that the operator names are not put in streams unasked, as that would show one app's ids to another's readers.
+The same mistake was in the import of an offline export that has lost writes, which now stops the streams too.
 
-**Cost.** A field in the map, from level 2 on. A restore that has lost nothing needs the command too, as a backup does not show whether its cluster went on.
+**Cost.** One command for each stream after such a loss, even if its register lost nothing. A map of level 1 has no room for the stop, so until an upgrade is finalised the commands only say what to do.
 
-**An independent test** restored to a date before a stream's first deploy, and deployed it again. So the streams in the backup's newest map are noted too.
-One that no map has, or whose app is newer than the date, is unknown to the restored cluster.
+**Tests.** `crates/hence/tests/end_to_end/stream_losses.rs`.

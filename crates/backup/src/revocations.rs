@@ -52,11 +52,6 @@ impl Backup {
         outcome
     }
 
-    /// The newest that it has, if any. A later release may have written it.
-    pub fn last_map(&self) -> Result<Option<Map>> {
-        self.last.maps.last().map(|(_, link)| self.objects.get(link).map(|it: SavedMap| it.map)).transpose()
-    }
-
     /// Goes back through the maps since the cut, until it has met every app.
     fn settle_keys(&self, map: &mut Map, cut: Time, unsettled: &mut BTreeSet<Text>) -> Result<()> {
         let mut commit = Commit::clone(&self.last);

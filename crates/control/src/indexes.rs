@@ -63,6 +63,19 @@ pub fn switch(app: &mut App, new: &Manifest) -> Result<(), String> {
     require_closed(Vec::from_iter(left.map(|(_, phase)| phase)))
 }
 
+/// The streams that the app of this name has or has had, if there is one.
+pub fn streams_of(name: &Text, map: &Map) -> Vec<Text> {
+    map.apps.get(name).into_iter().flat_map(App::streams).map(Text::from).collect()
+}
+
+/// In a restored cluster, rewinds those of an app's streams that were not `known` before its code changed.
+pub fn rewind_new_streams(name: &Text, known: &[Text], map: &mut Map) {
+    let Some(cut) = map.restored_to.0 else { return };
+    for stream in streams_of(name, map).into_iter().filter(|it| !known.contains(it)) {
+        map.apps.entry(name.clone()).and_modify(|app| app.rewind_stream(stream, cut));
+    }
+}
+
 /// The families that an import which begins now may name: none with an open index. Commands of level 1 expect to get them all.
 pub fn families_for_import(app: &App, level: Level) -> Result<BTreeMap<Text, Declaration>, String> {
     if level < Level(2) {

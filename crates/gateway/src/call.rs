@@ -290,7 +290,7 @@ impl Directory {
     }
 }
 
-/// Refuses the reader of a stream whose receiver may be ahead of a restored cluster.
+/// Refuses the reader of a stream whose receiver may have records that the cluster has lost.
 fn check_stream(app: &App, call: &Call<&str>) -> Result<(), Problem> {
     let rewound = &app.retired.rewound_streams.0;
     if rewound.is_empty() || call.function != hence_wire::index::READ_CHANGES {

@@ -5,6 +5,7 @@ use hence_causal::{Time, rules};
 use hence_store::rebuild::Rebuild;
 use hence_wire::import::{Import, Phase};
 use hence_wire::index;
+use hence_wire::level::Since;
 use hence_wire::map::{App, Epoch, Map};
 use hence_wire::restore::Restoring;
 
@@ -31,6 +32,7 @@ pub fn first_map(empty: Map, plan: &Plan, rows: &Rebuild, restoring: Restoring) 
         growths: plan.map.growths.clone(),
         rerouting: plan.map.rerouting,
         restoring: Some(restoring),
+        restored_to: Since(Some(plan.map.restored_to.0.map_or(plan.cut, |earlier| earlier.min(plan.cut)))),
         apps,
         deletions,
         import: plan.map.import.clone().map(|import| concluded(import, rows, plan.cut)),
@@ -49,8 +51,7 @@ fn restore_app(app: &mut App, cut: Time) {
     app.retired.mutations.values_mut().for_each(|it| it.version = 0);
     app.has_old_expiries = true;
     for stream in Vec::from_iter(app.streams().map(hence_lattice::Text::from)) {
-        let version = app.retired.rewound_streams.0.entry(stream).or_insert(cut);
-        *version = cut.min(*version);
+        app.rewind_stream(stream, cut);
     }
     for phase in app.index_phases.values_mut() {
         if let index::Phase::Closed(mark) = *phase {

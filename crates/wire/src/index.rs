@@ -22,11 +22,13 @@
 //! its read had seen. So each change leaves an entry until a read has seen it (rule 1061). A sweep goes by the record's line, so a read
 //! passes over a record that has none.
 //!
-//! A restored cluster cannot name the records that its receivers were given after the backup's cut. So it serves no reader until the
-//! receiver has dropped all versions above the cut, and then gives every record again.
+//! A cluster cannot name the records that it has lost, but a receiver can. So after a restore, or a deletion of lost ids, a stream is
+//! **rewound**: it serves no reader until the receiver has dropped all versions above the cut, or has listed its ids for the stream to
+//! give again. In a restored cluster every new stream begins so, as it may have been read in the history that is lost.
 
 use std::collections::BTreeMap;
 
+use hence_causal::Time;
 use hence_lattice::{Family, Key, Kind, Text};
 use serde::{Deserialize, Serialize};
 
@@ -133,6 +135,12 @@ impl App {
     pub fn streams(&self) -> impl Iterator<Item = &str> {
         let families = self.manifest.families.keys().chain(self.retired.families.keys());
         families.filter_map(|family| Some(shards_in(family)?.0))
+    }
+
+    /// Refuses a stream's readers, as its receiver may have lost records above this version.
+    pub fn rewind_stream(&mut self, name: Text, version: Time) {
+        let noted = self.retired.rewound_streams.0.entry(name).or_insert(version);
+        *noted = version.min(*noted);
     }
 }
 

@@ -50,6 +50,7 @@ impl Edit {
             | Edit::GrowLedgers { .. }
             | Edit::Finalise(_)
             | Edit::EndRestore
+            | Edit::StopStreams(_)
             | Edit::Join(_) => part(CLUSTER, "progress"),
         }
     }

@@ -85,6 +85,7 @@ pub fn map(controllers: &[Address]) -> Map {
         import: None,
         starts: Default::default(),
         recent_edits: Default::default(),
+        restored_to: Default::default(),
     }
 }
 

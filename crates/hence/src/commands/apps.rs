@@ -104,6 +104,7 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
     let edit = Edit::Deploy { app: app.into(), bundle: Arc::new(bundle), manifest, allow_loss };
     let (map, built) = indexes::switch_code(cluster, &before, app, &next, edit)?;
     let deployed = app_named(&map, app)?;
+    indexes::rewound::announce(app, deployed);
     let mut report = format!("Deployed {app} {}: {functions}", short(deployed.code));
     if deployed.routes().next().is_some()
         && let Ok(urls) = cluster.status().and_then(|status| super::routes::urls(&status, app))
@@ -186,20 +187,29 @@ pub struct Scale {
     /// With 0, an idle app has none, and the next call starts one
     #[arg(long, value_name = "N")]
     min: Option<u32>,
-    /// With 0, calls are refused as retryable. A new app can be stopped like this before its first deploy
+    /// With 0, calls are refused as retryable
     #[arg(long, value_name = "N")]
     max: Option<u32>,
     /// How many seconds the last executor outlives the last call
     #[arg(long, value_name = "N")]
     idle_s: Option<u32>,
+    /// With --max 0, stops an app that has yet to be deployed. A cluster's first app does not need it
+    #[arg(long, requires = "max")]
+    new: bool,
 }
 
 impl Scale {
     pub fn run(self, cluster: &Cluster) -> Result<()> {
-        let Scale { app, min, max, idle_s } = self;
+        let Scale { app, min, max, idle_s, new } = self;
         let idle = idle_s.map(|seconds| Duration::from_secs(seconds.into()));
-        let before = cluster.status()?.map.apps.get(app.as_str()).map(|it| it.scale);
+        let map = cluster.status()?.map;
+        let before = map.apps.get(app.as_str()).map(|it| it.scale);
         if before.is_none() && max == Some(0) && min.is_none_or(|min| min == 0) {
+            // A mistyped name must not pass for the stop of an app that goes on serving.
+            ensure!(
+                new || map.apps.is_empty(),
+                "there is no app named {app}. To stop one before its first deploy, give --new"
+            );
             make_blank(cluster, &app)?;
         }
         let was_stopped = before.is_some_and(|it| it.max == 0);

@@ -3,6 +3,7 @@
 //! Invariant: **a batch is finished only once its receiver has succeeded, and with just the token of its own read.**
 
 use std::io::Write;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,6 +21,7 @@ use serde_json::value::RawValue;
 use super::client::{Client, Request, Session, has_code, may_be_too_large};
 use super::import::await_barrier;
 use super::indexes;
+use super::indexes::rewound::Receiver;
 use super::scans::status_after_all_writes;
 use super::way::Way;
 use crate::cluster::{Cluster, app_named, in_parallel};
@@ -50,6 +52,10 @@ pub struct Changes {
     /// After a restore, says that the receiver has no record above this version any more. Readers then get every record again
     #[arg(long, value_name = "VERSION", conflicts_with_all = ["program", "shards", "once"])]
     rewound: Option<u64>,
+    /// After ids have been lost, takes those that the receiver has, as a JSON string on each line. Readers then get every record again,
+    /// and a deletion for each of these that has none
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["program", "shards", "once", "rewound"])]
+    ids: Option<PathBuf>,
     #[command(flatten)]
     way: Way,
     /// Is run for each batch, and gets a line of JSON for each change. The batch comes again unless it exits with 0
@@ -88,9 +94,10 @@ enum Found {
 
 impl Changes {
     pub fn run(mut self, cluster: &Cluster) -> Result<()> {
-        if let Some(version) = self.rewound {
+        let rewound = self.rewound.map(|version| Receiver::HasNothingAbove(Time(version)));
+        if let Some(receiver) = rewound.or(self.ids.as_deref().map(Receiver::HasIdsIn)) {
             let stream = Stream { app: self.app.into(), name: self.stream.into() };
-            return indexes::rewound::resume(cluster, stream, Time(version));
+            return indexes::rewound::resume(cluster, stream, receiver);
         }
         self.once |= self.program.is_empty();
         let status = if self.once { status_after_all_writes(cluster)? } else { cluster.status()? };

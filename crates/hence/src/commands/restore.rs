@@ -123,7 +123,6 @@ impl Restore {
         let date = super::logs::date(Time::from_millis(self.at.unwrap_or(latest.date_ms)));
         eprintln!("Restoring the cluster as it was at {date}");
         revoke_keys(&backup, &mut plan);
-        super::indexes::rewound::add_later_ones(&backup, &mut plan.map, plan.cut);
         // Until there is a map to say so. Otherwise `hence up` would make an empty cluster here if this were killed.
         write_file(&dir.join(RESTORE_NOTE), "A restore into this folder has begun.\n")?;
         let founded = self.found(cluster, &backup, &plan);
@@ -255,7 +254,7 @@ fn fill(cluster: &Cluster, plan: Plan, rows: Rebuilt, mut check: impl FnMut() ->
         for (app, _) in restored.apps.iter().filter(|(_, app)| app.jobs_paused) {
             eprintln!("The jobs of {app} are paused, until `hence jobs {app} --resume`");
         }
-        super::indexes::rewound::announce(&restored);
+        restored.apps.iter().for_each(|(name, app)| super::indexes::rewound::announce(name, app));
         anyhow::Ok(())
     };
     fill().context("the restore is unfinished, and goes on when you run this again")

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, eventually, fails, succeeds};
 
-const APP: &str = r#"import { changes, mutation, register } from "hence";
+pub const APP: &str = r#"import { changes, mutation, register } from "hence";
     const posts = register("posts");
     changes("out", posts, { shards: 3 });
     export const put = mutation((ctx, all: object) => Object.entries(all).forEach(([id, value]) => posts.put(ctx, id, value)));
@@ -21,7 +21,7 @@ fn serving() -> (Cluster, Client) {
 }
 
 /// What a receiver that keeps the highest versions has after these lines.
-fn received(lines: &str) -> Value {
+pub fn received(lines: &str) -> Value {
     let mut changes =
         Vec::from_iter(lines.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok()));
     changes.sort_by_key(|change| change["version"].as_u64().unwrap());

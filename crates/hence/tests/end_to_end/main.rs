@@ -90,6 +90,7 @@ mod store_history;
 mod stored;
 mod strangers;
 mod strangers_over_http;
+mod stream_losses;
 mod unreadable_notes;
 mod upgrades;
 mod users;

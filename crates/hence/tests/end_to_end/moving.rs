@@ -49,3 +49,11 @@ fn an_app_whose_timer_schedules_jobs_is_moved_by_the_manuals_commands() {
     assert!(new.run("jobs shop").contains("1 later"));
     assert!(new.refuses("rollback shop").contains("no earlier deploy"));
 }
+
+#[test]
+fn a_mistyped_name_does_not_pass_for_the_stop_of_an_app() {
+    let (cluster, _) = Cluster::serving_with("--storage 3 --serving 1");
+    assert!(cluster.refuses("scale contrct --max 0").contains("no app named contrct"));
+    assert!(cluster.refuses("export contrct out").contains("contrct"));
+    assert!(cluster.run("scale another --max 0 --new").contains("0 to 0 executors"));
+}

@@ -143,7 +143,8 @@ pub struct Retired {
     /// Whether a feed has become ordered, or a family retirable, since the last `guard_change` was done (rule 674).
     #[serde(default)]
     pub has_new_options: Since<2, bool>,
-    /// The streams that a restore has taken back to a version. Their readers are refused until an operator has done so to the receivers.
+    /// The streams whose receivers may have lost records above some version: a restore's cut, or zero if ids have been lost. Their
+    /// readers are refused until an operator has seen to the receivers.
     #[serde(default)]
     pub rewound_streams: Since<2, BTreeMap<Text, Time>>,
 }

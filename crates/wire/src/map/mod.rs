@@ -75,6 +75,9 @@ pub struct Map {
     pub ranges: Vec<Range>,
     #[serde(default)]
     pub restoring: Option<crate::restore::Restoring>,
+    /// The earliest cut that the cluster has been restored to. It cannot know which streams it had after that.
+    #[serde(default)]
+    pub restored_to: crate::level::Since<2, Option<hence_causal::Time>>,
     pub apps: BTreeMap<Text, App>,
     #[serde(default)]
     pub deletions: crate::deletion::Deletions,
@@ -124,6 +127,7 @@ impl Map {
             rerouting: None,
             ranges: Vec::new(),
             restoring: None,
+            restored_to: Default::default(),
             apps: BTreeMap::new(),
             deletions: Default::default(),
             backup: None,

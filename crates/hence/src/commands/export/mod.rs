@@ -76,6 +76,7 @@ struct Draft {
     date: Duration,
     /// Its keys hold no later cluster time, in milliseconds. It is left out unless it is later than `date`.
     time: Option<u64>,
+    has_lost_writes: bool,
 }
 
 /// A file in each of a draft's outputs.
@@ -113,6 +114,7 @@ impl Export {
             draft.folder.path(),
             draft.date.as_millis() as u64,
             self.part.map(|(part, _)| part),
+            draft.has_lost_writes,
         )?;
         draft.outputs.iter().try_for_each(|(folder, _)| File::open(folder)?.sync_all())?;
         let named =
@@ -167,6 +169,7 @@ impl Draft {
             outputs,
             date: UNIX_EPOCH.elapsed()?,
             time: None,
+            has_lost_writes: false,
         })
     }
 

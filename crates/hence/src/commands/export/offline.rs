@@ -39,6 +39,7 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
     let written = written.into_iter().collect::<Result<_>>().context("nothing was exported")?;
     draft.write_used_keys(|write| ledgers.read_receipts(write))?;
     let report = Report::new(written, &stores, &ledgers);
+    draft.has_lost_writes = !report.whole;
     write_json(&draft.folder.path().join(report::FILE), &report)?;
     Ok((draft, report.keys, report.findings()))
 }

@@ -19,7 +19,7 @@ pub const FILE: &str = "report.json";
 pub struct Report {
     pub keys: u64,
     /// Whether it has every write that the folders show to have been made.
-    whole: bool,
+    pub whole: bool,
     /// The oldest rows first.
     parts: Vec<Part>,
     /// For each ledger, how many logs go to its end.

@@ -2,6 +2,7 @@
 //!
 //! An import builds a stream again from the records that it brings. But the stream's receiver may have others: those whose deletions had
 //! yet to be read, and those that expire before that build. So an export lists their ids, in lines that begin as its headers do.
+//! If the export has lost writes, it cannot list them all, and its import [stops](super::rewound) the stream.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -9,17 +10,19 @@ use std::io::{BufRead, BufReader, BufWriter, Write as _};
 use std::path::Path;
 
 use anyhow::Result;
+use hence_causal::Time;
 use hence_lattice::{Family, Kind, Op, Text, Write};
 use hence_runtime::StreamEntry;
-use hence_wire::index::{families_of, shards_in};
+use hence_wire::index::{Stream, families_of, shards_in};
 use hence_wire::map::Manifest;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
+use super::rewound;
 use crate::cluster::{Cluster, app_named};
 use crate::commands::lost::append;
 
-const IDS_A_LINE: usize = 1000;
+pub const IDS_A_LINE: usize = 1000;
 
 /// Some ids of one stream.
 #[derive(Default, Serialize, Deserialize)]
@@ -32,6 +35,9 @@ pub struct Ids {
     /// It has one for these, with a date.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     dated: Vec<Text>,
+    /// Others may be gone too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lossy: bool,
 }
 
 /// The names of an app's streams, each with its number of shards.
@@ -46,7 +52,14 @@ pub fn families(manifest: &Manifest, namespace: &str) -> BTreeMap<Family, Text> 
 }
 
 /// Adds a file to an `export` with this `date`, if it needs one. `hidden` is a folder with the lines of the streams' [`families`].
-pub fn write(manifest: &Manifest, hidden: &Path, export: &Path, date: u64, part: Option<u32>) -> Result<()> {
+pub fn write(
+    manifest: &Manifest,
+    hidden: &Path,
+    export: &Path,
+    date: u64,
+    part: Option<u32>,
+    has_lost_writes: bool,
+) -> Result<()> {
     #[derive(Deserialize)]
     struct Set {
         family: Text,
@@ -84,6 +97,7 @@ pub fn write(manifest: &Manifest, hidden: &Path, export: &Path, date: u64, part:
         let of = || Ids { name: stream.into(), ..Ids::default() };
         lines.extend(Vec::from_iter(gone).chunks(IDS_A_LINE).map(|ids| Ids { gone: ids.into(), ..of() }));
         lines.extend(dated.chunks(IDS_A_LINE).map(|ids| Ids { dated: ids.into(), ..of() }));
+        lines.extend(has_lost_writes.then(|| Ids { lossy: true, ..of() }));
     }
     if lines.is_empty() {
         return Ok(());
@@ -112,6 +126,11 @@ fn read_lines<T: DeserializeOwned>(folder: &Path, mut take: impl FnMut(T)) -> Re
 }
 
 impl Ids {
+    /// Those that have a record after all only reach the receiver once more.
+    pub fn maybe_gone(stream: Text, ids: Vec<Text>) -> Ids {
+        Ids { name: stream, gone: ids, ..Ids::default() }
+    }
+
     /// Gives an id that is gone its entry. One with a date gets a line, by which the import's build finds it if it has expired by then.
     pub fn save(&self, cluster: &Cluster, app: &str) -> Result<()> {
         let status = cluster.status()?;
@@ -121,6 +140,14 @@ impl Ids {
             eprintln!("{app} has no stream {}, so its waiting deletions are left out", self.name);
             return Ok(());
         };
+        if self.lossy {
+            rewound::advise(app, &self.name, Time::ZERO);
+            return rewound::stop(
+                cluster,
+                &status.map,
+                vec![Stream { app: app.into(), name: self.name.clone() }],
+            );
+        }
         let [entries, records] =
             families_of(&self.name).map(|it| Family::new(status.map.namespace(app), &it, Kind::Set));
         let insert = |family, id: &str, member: String| Write {

@@ -1,60 +1,113 @@
-//! Streams after a restore, whose receivers may have changes that the cluster has lost.
+//! Streams whose receivers may have records that the cluster has lost. [`hence_wire::index`] has the design.
 
-use anyhow::{Result, ensure};
-use hence_backup::Backup;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
 use hence_causal::Time;
+use hence_lattice::Text;
 use hence_wire::index::Stream;
 use hence_wire::level::{Level, Since};
-use hence_wire::map::Map;
+use hence_wire::map::{App, Map};
 use hence_wire::message::admin::Edit;
+use itertools::Itertools;
 
+use super::moved_streams::{IDS_A_LINE, Ids};
 use super::{Closing, build};
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::print;
 
-/// Adds the streams that the apps in the `map` of a `cut` have gained later, as their code may be deployed again.
-pub fn add_later_ones(backup: &Backup, map: &mut Map, cut: Time) {
-    let last = backup.last_map().inspect_err(|error| {
-        eprintln!("Empty the receivers of any streams that were first deployed after that date. They are not known, as {error}")
-    });
-    for (name, later) in last.ok().flatten().iter().flat_map(|it| &it.apps) {
-        let Some(app) = map.apps.get_mut(name) else { continue };
-        later
-            .streams()
-            .for_each(|stream| _ = app.retired.rewound_streams.0.entry(stream.into()).or_insert(cut));
+/// What an operator says of a stream's receiver.
+pub enum Receiver<'a> {
+    HasNothingAbove(Time),
+    HasIdsIn(&'a Path),
+}
+
+/// Those that any app has or has had.
+pub fn all_streams(map: &Map) -> Vec<Stream> {
+    let of_app = |(app, it): (&Text, &App)| {
+        Vec::from_iter(it.streams().map(|name| Stream { app: app.clone(), name: name.into() }))
+    };
+    map.apps.iter().flat_map(of_app).collect()
+}
+
+/// Refuses the readers of streams whose registers may have lost any id. A map of level 1 has no room to say so.
+pub fn stop(cluster: &Cluster, map: &Map, streams: Vec<Stream>) -> Result<()> {
+    if map.level >= Level(2) && !streams.is_empty() {
+        cluster.edit(Edit::StopStreams(Since(streams)))?;
+    }
+    Ok(())
+}
+
+/// Tells the operator what each of an app's rewound streams needs.
+pub fn announce(name: &str, app: &App) {
+    let streams = app.retired.rewound_streams.0.iter();
+    for (stream, &version) in streams.filter(|(stream, _)| app.manifest.indexes.contains_key(*stream)) {
+        advise(name, stream, version);
     }
 }
 
-/// Tells the operator what each one needs.
-pub fn announce(map: &Map) {
-    for (name, app) in &map.apps {
-        let streams = app.retired.rewound_streams.0.iter();
-        for (stream, Time(version)) in
-            streams.filter(|(stream, _)| app.manifest.indexes.contains_key(*stream))
-        {
-            eprintln!(
-                "The stream {stream} of {name} is stopped. Delete its receiver's records whose version is above {version}, \
-                 and then run `hence changes {name} {stream} --rewound {version}`"
-            );
-        }
+/// Tells the operator how to mend a receiver that may have lost records above `version`.
+pub fn advise(app: &str, stream: &str, Time(version): Time) {
+    match version {
+        0 => eprintln!(
+            "The receiver of the stream {stream} of {app} may have ids that are lost. List its ids in a file, and then run \
+             `hence changes {app} {stream} --ids FILE`"
+        ),
+        _ => eprintln!(
+            "The stream {stream} of {app} is stopped, as this cluster was restored. If its receiver has records whose version \
+             is above {version}, delete them. Then run `hence changes {app} {stream} --rewound {version}`"
+        ),
     }
 }
 
-/// Puts every record in a stream whose receiver has nothing above `version`, and lets its readers go on.
-pub fn resume(cluster: &Cluster, stream: Stream, version: Time) -> Result<()> {
+/// Puts every record in a stream, with every id that its `receiver` has, and lets its readers go on.
+pub fn resume(cluster: &Cluster, stream: Stream, receiver: Receiver) -> Result<()> {
     let (map, Stream { app, name }) = (cluster.controllers_map()?, stream.clone());
     let deployed = app_named(&map, &app)?;
-    ensure!(deployed.streams().any(|it| it == name), "{app} has no stream of changes named {name}");
-    ensure!(map.level >= Level(2), "this needs `hence upgrade finalise` first");
-    if let Some(&Time(cut)) = deployed.retired.rewound_streams.0.get(&name) {
-        ensure!(
-            version.0 <= cut,
-            "{name} has gone back to version {cut}, so delete the receiver's records above that"
-        );
+    ensure!(
+        deployed.manifest.indexes.contains_key(&name) && deployed.streams().any(|it| it == name),
+        "{app} has no stream of changes named {name}"
+    );
+    let rewound = deployed.retired.rewound_streams.0.get(&name).copied();
+    match receiver {
+        Receiver::HasNothingAbove(version) => {
+            let Time(cut) = rewound.unwrap_or(version);
+            ensure!(
+                version.0 <= cut,
+                "{name} has gone back to version {cut}, so delete the receiver's records above that"
+            );
+        }
+        Receiver::HasIdsIn(path) => {
+            // The lost history's clock may have been ahead, and its versions would then outrank the deletions.
+            let Time(cut) = rewound.unwrap_or(Time::ZERO);
+            ensure!(cut == 0, "{name} has been restored, so it needs `--rewound {cut}`");
+            add_ids(cluster, &stream, path)
+                .with_context(|| format!("cannot take the ids in {}", path.display()))?;
+        }
     }
     // If this command ends early, the controllers build what it has closed.
     Closing::of(cluster, &map, &app, |index, _| *index == name)?.close(std::iter::empty())?;
-    cluster.edit(Edit::ResumeStream(Since(stream)))?;
+    if rewound.is_some() {
+        cluster.edit(Edit::ResumeStream(Since(stream)))?;
+    }
     build(cluster, &app)?.into_iter().for_each(print);
+    Ok(())
+}
+
+/// A reader gets each of these ids that has no record as a deletion.
+fn add_ids(cluster: &Cluster, stream: &Stream, path: &Path) -> Result<()> {
+    let mut file = BufReader::new(File::open(path)?);
+    if file.fill_buf()?.starts_with("\u{feff}".as_bytes()) {
+        file.consume('\u{feff}'.len_utf8());
+    }
+    let mut count = 0;
+    for ids in &serde_json::Deserializer::from_reader(file).into_iter::<Text>().chunks(IDS_A_LINE) {
+        let ids = ids.collect::<Result<Vec<_>, _>>().context("each must be a JSON string, in UTF-8")?;
+        count += ids.len();
+        Ids::maybe_gone(stream.name.clone(), ids).save(cluster, &stream.app)?;
+    }
+    ensure!(count > 0, "it has none. If the receiver is empty, give `--rewound 0`");
     Ok(())
 }

@@ -1,0 +1,97 @@
+//! No reader of a stream goes on while its receiver may have records that the cluster has lost.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::changes::{APP, received};
+use crate::harness::{Cluster, eventually, succeeds};
+use crate::offline_export::files_of_lines;
+use crate::store_files::{BRISK, PURGING, flip, store_folders, wait_until_committed, wait_until_trimmed};
+
+const LOST: &str = "a \"lost\"\nid";
+
+fn take(cluster: &Cluster, app: &str) -> String {
+    succeeds(cluster.command(&format!("changes {app} out --once")).args(["--", "cat"])) + "\n"
+}
+
+/// Gives a cluster whose stores have lost the record [`LOST`], and the lines that its receiver had taken before.
+fn with_a_lost_record() -> (Cluster, String) {
+    let (cluster, mut other) = Cluster::serving_with(&format!("{BRISK} {PURGING} --scrub-rest-s 1"));
+    let mut client = cluster.deploy(&cluster.write_app("app", APP));
+    client.call("put", json!({ "kept": 1, LOST: format!("value of victim{}", ".".repeat(9000)) })).ok();
+    let (lines, folders) = (take(&cluster, "app"), store_folders(&cluster));
+    assert!(received(&lines)[LOST].is_string());
+    wait_until_committed(&mut other, &folders, "value of victim");
+    wait_until_trimmed(&folders, "value of victim");
+    cluster.run("down");
+    folders.iter().for_each(|folder| assert!(flip(folder, "value of victim") > 0));
+    (cluster, lines)
+}
+
+#[track_caller]
+fn assert_is_mended_by_its_ids(cluster: &Cluster, lines: &str) {
+    assert!(cluster.refuses("changes app out --once").contains("--ids FILE"));
+    let write = |text: &str| fs::write(cluster.scratch.path().join("ids"), text).unwrap();
+    for (text, complaint) in [("", "it has none"), ("kept\n", "JSON string")] {
+        write(text);
+        assert!(cluster.refuses("changes app out --ids ids").contains(complaint));
+    }
+    assert!(cluster.refuses("changes app out --once").contains("--ids FILE"));
+    write(&format!("\u{feff}{}\r\n{}\r\n", json!("kept"), json!(LOST)));
+    cluster.run("changes app out --ids ids");
+    assert_eq!(received(&(lines.to_owned() + &take(cluster, "app"))), json!({ "kept": 1 }));
+}
+
+#[test]
+fn a_receiver_that_lists_its_ids_is_rid_of_those_that_were_lost_and_deleted() {
+    let (cluster, lines) = with_a_lost_record();
+    cluster.up("");
+    eventually("it is missed", || (!cluster.run("storage lost").is_empty()).then_some(()));
+    crate::lost_ids::delete_lost(&cluster);
+    assert_is_mended_by_its_ids(&cluster, &lines);
+}
+
+#[test]
+fn a_receiver_that_lists_its_ids_is_rid_of_those_that_an_offline_export_lacks() {
+    let ((old, lines), new) = (with_a_lost_record(), Cluster::unstarted());
+    old.run("export app out --offline");
+    new.up("--storage 3");
+    new.deploy(&new.write_app("app", APP));
+    new.run("scale app --max 0");
+    succeeds(new.command("import app").args(files_of_lines(&old.scratch.path().join("out"))));
+    new.run("scale app --max 1");
+    assert_is_mended_by_its_ids(&new, &lines);
+}
+
+#[test]
+fn a_stream_that_a_backup_never_knew_is_rewound_when_it_is_deployed_again() {
+    let old = Cluster::unstarted();
+    old.up("--storage 3");
+    let mut client = old.deploy(&old.write_app("app", &APP.replace("changes(", "void (")));
+    client.call("put", json!({ "kept": 1 })).ok();
+    old.back_up();
+    old.wait_until_backed_up();
+    old.run("backup stop");
+    let lines = ["app", "later"].map(|app| {
+        old.deploy(&old.write_app(app, APP)).call("put", json!({ "lost": 1 })).ok();
+        take(&old, app)
+    });
+    crate::restores::destroy(&old);
+
+    let (new, _) = old.restore(&client, "--storage 3");
+    for ((app, lines), left) in ["app", "later"].into_iter().zip(lines).zip([json!({ "kept": 1 }), json!({})])
+    {
+        new.deploy(&new.write_app(app, APP));
+        let complaint = new.refuses(&format!("changes {app} out --once"));
+        let (_, rest) = complaint.split_once("--rewound ").expect("the reader is told what to do");
+        let version: u64 = rest.split('`').next().unwrap().parse().unwrap();
+        let is_kept =
+            |line: &&str| serde_json::from_str::<Value>(line).unwrap()["version"].as_u64() <= Some(version);
+        let lines = Vec::from_iter(lines.lines().filter(is_kept)).join("\n");
+        new.run(&format!("changes {app} out --rewound {version}"));
+        // Only its first deploy stops it.
+        new.deploy(&new.write_app(app, &format!("{APP} export const more = mutation(() => 1);")));
+        assert_eq!(received(&format!("{lines}\n{}", take(&new, app))), left);
+    }
+}
