@@ -24,6 +24,9 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::OnceCell;
 use tower::util::MapFutureLayer;
 
+/// In a response.
+const MAX_HEADERS: usize = 2000;
+
 tokio::task_local! {
     /// Whether the task's request was still waiting for its own connection when it was last polled.
     static IS_DIALLING: Cell<bool>;
@@ -95,6 +98,12 @@ impl Clients {
             // Each would send the request somewhere that no operator has allowed.
             let client = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
             let client = client.timeout(TIMEOUT).user_agent("hence");
+            // A request whose response cannot be read is sent again, so an odd header must not hide its status.
+            let client = client
+                .http1_max_headers(MAX_HEADERS)
+                .http1_allow_obsolete_multiline_headers_in_responses(true)
+                .http1_allow_spaces_after_header_name_in_responses(true)
+                .http1_ignore_invalid_headers_in_responses(true);
             let client = client.connector_layer(MapFutureLayer::new(note_dialling));
             if is_secure { client } else { client.tls_certs_only([]) }.build()
         };

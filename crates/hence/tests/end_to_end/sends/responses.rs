@@ -99,6 +99,33 @@ fn a_status_counts_once_and_its_body_is_the_receivers_text_or_says_why_not() {
 }
 
 #[test]
+fn a_status_counts_whatever_headers_it_has() {
+    let (cluster, mut client) = serving("--storage 3");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    cluster.run(&format!("allow sends {url}"));
+    let many = "Set-Cookie: a=1\r\n".repeat(1000);
+    for (id, headers) in
+        [("many", &*many), ("folded", "A: b\r\n c\r\n"), ("spaced", "A : b\r\n"), ("invalid", "A b: c\r\n")]
+    {
+        client
+            .call("post", json!({"id": id, "request": {"url": url, "headers": {"Idempotency-Key": id}}}))
+            .ok();
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+        stream
+            .write_all(format!("HTTP/1.1 200 OK\r\nConnection: close\r\n{headers}\r\nok").as_bytes())
+            .unwrap();
+        drop(stream);
+        assert_eq!(
+            responses(&cluster, &mut client, json!([id])),
+            json!([[{"status": 200, "body": "ok"}]]),
+            "{id}"
+        );
+    }
+}
+
+#[test]
 fn a_request_may_have_any_text_or_none_and_a_key_of_the_apps_own() {
     let (cluster, mut client) = serving("--storage 3");
     let mock = Mock::serve(|request, _| {
