@@ -385,9 +385,20 @@ fn reactions_to(frames: &[Vec<u8>]) -> Vec<(u8, u8, u8)> {
 
 /// The head of a request that is answered at once.
 fn options(more: &[(&str, &str)]) -> Vec<u8> {
-    let fields = [(":method", "OPTIONS"), (":scheme", "http"), (":path", "/")].iter().chain(more);
+    options_at("/", more)
+}
+
+fn options_at(path: &str, more: &[(&str, &str)]) -> Vec<u8> {
+    let pseudo = [(":method", "OPTIONS"), (":scheme", "http"), (":path", path)];
+    let fields = pseudo.iter().chain(more);
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     fields.flat_map(|(name, value)| [vec![0], text(name), text(value)].concat()).collect()
+}
+
+#[test]
+#[should_panic(expected = "left: [(3, 1, 1), (1, 99, 0)]")]
+fn known_issue_a_path_with_an_unescaped_angle_bracket_is_reset() {
+    assert_eq!(reactions_to(&[frame(1, 0x05, 1, &options_at("/<", &[]))]), [(1, 1, 0), (1, 99, 0)]);
 }
 
 #[test]
