@@ -16,3 +16,4 @@ applied. The reference says to leave out the dashes.
 An independent test attacked the fix on real processes.
 
 **Why the rest cannot be told apart.** Such a hash is, bit for bit, the key of a client whose clock is far ahead. If it were taken as undated, that client's retry after an hour would be applied again, where a UUIDv7 is promised 410. A refusal applies nothing.
+A later cut-off, such as the year 2262, was weighed too. It would take 97% of these hashes, but also the keys of a generator that writes microseconds, whose late retries would then apply twice. The 400 now names hashes as a cause.

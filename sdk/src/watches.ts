@@ -2,7 +2,8 @@ import { onNetworkChange } from "./connections.js";
 import { HenceError, report } from "./error.js";
 import type { Session } from "./session.js";
 import { Starvation } from "./starvation.js";
-import { atMost, sleep } from "./time.js";
+import { Stragglers } from "./stragglers.js";
+import { atMost, sleep, unlessAborted } from "./time.js";
 
 const MAX_WATCHES = 256;
 export const TOO_MANY = `a client may have ${MAX_WATCHES} watches at most`;
@@ -32,6 +33,10 @@ export interface Watch {
   hasFailed?: boolean;
   /** A later outcome, from an answer that was dropped. It is given if the next answer finds it unchanged. */
   unshown?: Outcome;
+  /** How often its query has run out of time since it was last answered. */
+  timeouts?: number;
+  /** Whether it must be told so if it is left out of the batch: it has been told something before, or has waited long enough. */
+  isOwedOutcome?: boolean;
 }
 
 export interface Observer {
@@ -49,8 +54,11 @@ export type Outcome = null | {
   error?: { status: number; code: string; detail: string; data?: unknown };
 };
 
+/** Takes the places in a batch of the queries that have run out of time, and gives the body of the next attempt. */
+export type OnTimedOut = (places: number[]) => string;
+
 /** Sends a batch to a gateway, and tries others until it gives up. There are no outcomes if none has changed. */
-type Ask = (body: string, waitMs: number, signal: AbortSignal) => Promise<Outcome[] | undefined>;
+export type Ask = (body: string, waitMs: number, signal: AbortSignal, onTimedOut: OnTimedOut) => Promise<Outcome[] | undefined>;
 
 /** A request for the watches' outcomes, until they have been told of its answer. */
 interface Request {
@@ -79,6 +87,7 @@ export class Watches {
   /** They wait for the next answer or failure, or until nothing is watched. */
   readonly #waiting: (() => void)[] = [];
   readonly #starvation = new Starvation();
+  readonly #stragglers = new Stragglers((watch, signal) => this.#tryAlone(watch, signal), () => this.#askAgain());
   readonly #ask: Ask;
   readonly #identify: () => Promise<unknown>;
   readonly #session: Session;
@@ -114,6 +123,7 @@ export class Watches {
     if (!this.#turn) void this.#run();
     else if (!this.#isRefreshing) this.#askAgain();
     return () => {
+      this.#stragglers.delete(watch);
       if (this.#all.delete(watch) && this.#all.size === 0) this.#turn?.abort();
     };
   }
@@ -184,7 +194,7 @@ export class Watches {
   }
 
   async #run(): Promise<void> {
-    let [failures, nextAt, nextWaitAt] = [0, 0, 0];
+    let [failures, nextAt, nextWaitAt, isOverdue] = [0, 0, 0, false];
     const ofSession = running.get(this.#session) ?? new Set();
     running.set(this.#session, ofSession.add(this));
     // An answer that is on its way needs no help, as its silence is soon noticed.
@@ -192,12 +202,20 @@ export class Watches {
     while (this.#all.size > 0) {
       const { signal } = (this.#turn = new AbortController());
       try {
+        if (isOverdue) {
+          isOverdue = false;
+          // Trouble ends a refresh, and shows the last results again, so it must be known whose those are.
+          if (this.#doubtsUser) await unlessAborted(this.#identify(), signal);
+          this.#fail(new HenceError("each answer was overtaken by one of this client's calls or joins", "timed_out", 0, "no", ""));
+        }
         // Even with no pause, the watches that are begun together go in one request.
         await sleep(Math.max(0, nextAt - performance.now()), signal);
         const [watches, began] = [[...this.#all], performance.now()];
-        const waits = !this.#starvation.isStale && watches.every(({ digest, hasFailed }) => digest && !hasFailed);
+        const batch = this.#stragglers.batchOf(watches);
+        const isTold = (watch: Watch) => (watch.digest && !watch.hasFailed) || this.#stragglers.isOnTrial(watch);
+        const waits = !this.#starvation.isStale && watches.every(isTold);
         const request: Request = (this.#request = { waits, signal, isOvertaken: false });
-        await (request.ended = this.#exchange(watches, request));
+        await (request.ended = this.#exchange(watches, batch, request));
         if (waits) nextWaitAt = began + MIN_GAP_MS;
         [failures, nextAt] = [0, this.#starvation.isStale ? 0 : nextWaitAt];
       } catch (error) {
@@ -210,9 +228,7 @@ export class Watches {
       } finally {
         this.#request = undefined;
       }
-      if (this.#starvation.hasLasted(this.#giveUpAfterMs)) {
-        this.#fail(new HenceError("each answer was overtaken by one of this client's calls or joins", "timed_out", 0, "no", ""));
-      }
+      isOverdue = this.#starvation.hasLasted(this.#giveUpAfterMs);
     }
     stopListening();
     ofSession.delete(this);
@@ -221,15 +237,28 @@ export class Watches {
     this.#wake(Infinity);
   }
 
-  async #exchange(watches: Watch[], request: Request): Promise<void> {
-    const item = ({ name, args, digest, unshown }: Watch) =>
-      `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(unshown?.digest ?? digest ?? null)}}`;
+  async #tryAlone(watch: Watch, signal: AbortSignal): Promise<boolean> {
+    let hasTimedOut = false;
+    const body = bodyOf([watch]);
+    return this.#ask(body, 0, signal, () => ((hasTimedOut = true), body)).then(() => false, () => hasTimedOut);
+  }
+
+  /** `batch` has those of the `watches` whose queries are run. */
+  async #exchange(watches: Watch[], batch: Watch[], request: Request): Promise<void> {
+    const onTimedOut = (places: number[]) => {
+      const late = batch.filter((watch, place) => places.includes(place) && this.#all.has(watch));
+      // If all have been stopped, others may have been begun. The next batch has those.
+      if (!batch.some((watch) => this.#all.has(watch))) this.#turn?.abort();
+      else batch = this.#stragglers.timedOut(batch.filter((watch) => this.#all.has(watch)), late);
+      return bodyOf(batch);
+    };
     const [joins, began] = [this.#session.joins, performance.now()];
-    const outcomes = await this.#ask(`[${watches.map(item).join(",")}]`, request.waits ? WAIT_MS : 0, request.signal);
+    const outcomes = await this.#ask(bodyOf(batch), request.waits ? WAIT_MS : 0, request.signal, onTimedOut);
     request.signal.throwIfAborted();
     if (request.waits && !outcomes) return;
     if (!request.waits) this.#starvation.answeredIn(performance.now() - began);
-    watches.forEach((watch, index) => (watch.unshown = outcomes?.[index] ?? watch.unshown));
+    batch.forEach((watch, place) => ([watch.unshown, watch.timeouts] = [outcomes?.[place] ?? watch.unshown, 0]));
+    for (const watch of watches) if (!batch.includes(watch)) watch.unshown = this.#stragglers.outcomeOf(watch);
     const lacksJoin = this.#session.joins !== joins;
     if (request.isOvertaken || (lacksJoin && !this.#starvation.excusesJoin())) return this.#starvation.dropped();
     this.#starvation.end();
@@ -275,6 +304,13 @@ export class Watches {
   }
 
   #tell(watch: Watch, listener: () => void): void {
+    watch.isOwedOutcome = true;
     if (this.#all.has(watch)) report(listener);
   }
+}
+
+function bodyOf(batch: Watch[]): string {
+  const item = ({ name, args, digest, unshown }: Watch) =>
+    `{"function":${JSON.stringify(name)},"args":${args},"unless":${JSON.stringify(unshown?.digest ?? digest ?? null)}}`;
+  return `[${batch.map(item).join(",")}]`;
 }

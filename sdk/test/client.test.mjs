@@ -328,3 +328,12 @@ test("an answer that trickles for ever is given up", async (t) => {
   });
   await assert.rejects(client([endless], { giveUpAfterMs: 500 }).call("f"), { code: "unreachable", applied: "unknown" });
 });
+
+test("a large body that was too slow to arrive is sent only once more", async (t) => {
+  // It takes over twenty times the client's patience.
+  const slow = await gateway(t, (response) => setTimeout(() => ok(response, "t"), 1100));
+  const attempts = [];
+  const fetch = (...request) => (attempts.push(request), globalThis.fetch(...request));
+  assert.equal(await client([slow], { patienceMs: 50, fetch }).call("f", "x".repeat(500_000)), 7);
+  assert.ok(attempts.length <= 2, `${attempts.length} attempts`);
+});

@@ -136,3 +136,20 @@ test("no result shows after a refresh while the token is awaited", { timeout: 12
   }
   assert.deepEqual(it.shown, ["ada", undefined, "ada", undefined, "bob"]);
 });
+
+test("results that have long been overdue do not show again while the token is awaited", { timeout: 120_000 }, async (t) => {
+  let aheadMs = 0, signIn;
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + aheadMs);
+  const it = await page(t);
+  it.user = new Promise((resolve) => (signIn = resolve));
+  const first = it.hence.refresh();
+  await until(() => it.shown.at(-1) === undefined || t.signal.aborted);
+  aheadMs = 700_000;
+  const second = it.hence.refresh();
+  await sleep(20);
+  signIn("bob");
+  await Promise.all([first, second]);
+  await until(() => it.shown.at(-1) === "bob" || t.signal.aborted);
+  assert.equal(it.shown.lastIndexOf("ada"), 0);
+});

@@ -298,3 +298,61 @@ test("watches soon allow a slow query much longer, and a refresh allows what it 
   void hence.refresh();
   assert.deepEqual([timeoutOf(slow), timeoutOf(await one.next()) >= 140_000], [80_000, true]);
 });
+
+/** A gateway at which the queries named in `stuck` run out of time, and any other gives `version`. It keeps waits until `change()`. */
+async function withStuck(t, ...names) {
+  const [it, waits] = [{ stuck: new Set(names), version: 1 }, []];
+  const serve = ({ queries, response, answer }) => {
+    const late = queries.flatMap((query, place) => (it.stuck.has(query.function) ? [place] : []));
+    if (late.length > 0) response.writeHead(504).end(JSON.stringify({ code: "timed_out", queries: late }));
+    else answer("t", ...queries.map(() => ({ digest: `${it.version}`, result: it.version })));
+  };
+  const change = () => (it.version++, waits.splice(0).forEach(serve));
+  const isCurrent = ({ wait, queries }) => wait !== "0" && queries.every(({ unless }) => unless === `${it.version}`);
+  return Object.assign(it, await watched(t, { put: (batch) => (isCurrent(batch) ? waits.push(batch) : serve(batch)) }), { change });
+}
+
+test("a new watch whose query runs out of time holds up no other, and joins them once it ends", { timeout: 120_000 }, async (t) => {
+  const one = await withStuck(t, "report", "chart"), hence = client([one], { patienceMs: 600_000, giveUpAfterMs: 600_000 });
+  const [report, post, chart] = ["report", "post", "chart"].map((name) => watch(t, hence, name));
+  assert.equal(await post.next(), 1);
+  one.change();
+  assert.equal(await post.next(), 2);
+  report.stop();
+  one.stuck.delete("chart");
+  assert.equal(await chart.next(), 2);
+});
+
+test("a watch whose query comes to run out of time has an error while the others go on", { timeout: 120_000 }, async (t) => {
+  let aheadMs = 0;
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + aheadMs);
+  // Each 504 takes a third of the time for which the client tries.
+  const fetch = async (...request) => {
+    const response = await globalThis.fetch(...request);
+    if (response.status === 504) aheadMs += 200_000;
+    return response;
+  };
+  const one = await withStuck(t), hence = client([one], { patienceMs: 600_000, giveUpAfterMs: 600_000, fetch });
+  const shown = {}, torn = [], changed = channel();
+  const show = (name) => (it) => {
+    shown[name] = it.code ?? it;
+    queueMicrotask(() => {
+      if (typeof shown.report === "number" && shown.report !== shown.post) torn.push({ ...shown });
+      changed.put();
+    });
+  };
+  for (const name of ["report", "post"]) t.after(hence.watch(name, {}, show(name), { onError: show(name) }));
+  const until = async (report, post) => {
+    while (shown.report !== report || shown.post !== post) await changed.next();
+  };
+  await until(1, 1);
+  one.stuck.add("report");
+  one.change();
+  await until("timed_out", 2);
+  one.change();
+  await until("timed_out", 3);
+  one.stuck.clear();
+  await until(3, 3);
+  assert.deepEqual(torn, []);
+});

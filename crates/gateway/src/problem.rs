@@ -58,6 +58,8 @@ pub enum Problem {
     BrokenCode,
     IndexNotBuilt,
     TimedOut,
+    /// The same for a batch, with the places of the queries that did.
+    QueriesTimedOut(Vec<usize>),
     StorageFull,
 }
 
@@ -148,7 +150,7 @@ impl Problem {
             BadToken => (400, "bad_token", "Hence-Session holds a token that this cluster did not issue"),
             LostHistory | UnknownStart(_) => (400, "lost_history", "the cluster has gone back in time, and lacks what this session has seen"),
             TokenTooOld => (400, "token_too_old", "the token cannot tell what a write with onlySeen should overrule: read again, and send the new token"),
-            KeyFromFuture(_) => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock"),
+            KeyFromFuture(_) => (400, "key_from_future", "the idempotency key's time is far ahead: check the client's clock, or leave out the key's dashes if it is a hash"),
             TooManyKeys => (400, "too_many_keys", "a watched query may read 10,000 keys at most, and those of one call 50,000"),
             ResultsTooLarge => (400, "results_too_large", "the results of the queries that one call watches may be 16 MiB at most"),
             Unauthorized => (401, "unauthorized", "send `Authorization: Bearer KEY`, with a key from `hence key APP`, or a user's JWT"),
@@ -183,6 +185,7 @@ impl Problem {
             BrokenCode => (503, "broken_code", "the app's code does not load: see `hence logs APP`, mend it, and deploy it again"),
             IndexNotBuilt => (503, "index_not_built", "the call reads an index that is not built yet: try again, or see `hence indexes APP`"),
             TimedOut => (504, "timed_out", "the call ran out of time, and may or may not have been applied"),
+            QueriesTimedOut(_) => (504, "timed_out", "a watched query ran out of time"),
             StorageFull => (507, "storage_full", "the cluster's disks are too full for this write: delete data, or add storage"),
         }
     }

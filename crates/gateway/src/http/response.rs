@@ -111,8 +111,11 @@ impl<'a> Reply<'a> {
             429 | 503 => &[("Retry-After", "1")],
             _ => &[],
         };
-        let now = problem.date().map(|date| ("now", date.since(Time::ZERO).as_millis()));
-        let body = problem_json(status, code, &detail, problem.is_retryable(), now).into_bytes().into();
+        let extra = match problem {
+            Problem::QueriesTimedOut(queries) => Some(("queries", serde_json::json!(queries))),
+            _ => problem.date().map(|date| ("now", serde_json::json!(date.since(Time::ZERO).as_millis()))),
+        };
+        let body = problem_json(status, code, &detail, problem.is_retryable(), extra).into_bytes().into();
         let other_headers = match problem {
             Problem::WrongMethod(allowed) => vec![("Allow".into(), allowed.clone())],
             _ => Vec::new(),

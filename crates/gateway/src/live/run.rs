@@ -158,6 +158,13 @@ impl Run {
         self.running -= 1;
         self.effort.queries += 1;
         self.effort.bytes += question.bytes_of(query);
+        // A fault may have caused that, so the batch fails. Its client, which can try other gateways, is told whose it was.
+        if question.is_batch && matches!(response, Err(Problem::TimedOut)) {
+            self.fail(Problem::QueriesTimedOut(Vec::new()));
+            if let Some(Problem::QueriesTimedOut(queries)) = &mut self.failure {
+                queries.push(query);
+            }
+        }
         if self.failure.is_some() {
             return;
         }
@@ -210,8 +217,7 @@ impl Run {
         }
     }
 
-    /// Whether a problem is one query's own, and so must not keep the others' results from their client. To run out of time is
-    /// not, as a fault may have done that.
+    /// Whether a problem is one query's own, and so must not keep the others' results from their client.
     fn takes_as_outcome(&mut self, problem: &Problem, question: &Question) -> bool {
         let Problem::TooManyMisses(cpu) = problem else {
             return question.is_batch && !problem.is_retryable();

@@ -150,6 +150,18 @@ fn a_wait_that_has_found_no_room_for_its_keys_does_not_run_again_to_be_told_so()
 }
 
 #[test]
+fn a_batch_that_runs_out_of_time_says_which_of_its_queries_did() {
+    let mut rig = Rig::new(1, Duration::ZERO);
+    send_batch(&mut rig, &["1", STUCK, "2", STUCK]);
+    rig.run(31_000);
+    let Some(Problem::QueriesTimedOut(mut queries)) = rig.last_problem else {
+        panic!("{:?}", rig.last_problem)
+    };
+    queries.sort_unstable();
+    assert_eq!(queries, [1, 3]);
+}
+
+#[test]
 fn a_query_that_reads_too_much_fails_only_itself() {
     for (batch, status) in [(&[GREEDY, "1"][..], 200), (&[GREEDY], 503), (&["1", STUCK], 504)] {
         let mut rig = Rig::new(1, Duration::ZERO);
