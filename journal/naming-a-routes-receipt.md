@@ -66,4 +66,6 @@ An independent test then found four bugs in this change: [a refusal beside a suc
 ## What is left
 
 - A receipt from level 1 is found as well as 424dc34a found it. A renamed parameter or a new `access` still hides it, within the hour after finalising.
+- Level 1 names a stranger's guessable key by a hash of the whole request, `Host` included. So on 424dc34a a retry at a second gateway's port applies again, and so does one at a cluster that was restored on another port.
+  With the old `Host` it gets 410. Both were repeated on real processes. The receipt has only that hash, so nothing can find it from other headers, and to refuse all such keys for an hour would refuse new webhooks too.
 - A stranger's guessable key cannot end at level 1's name, which is the hash that leaked. If its first try is still under way at the moment of finalising, a retry at that moment can apply too.

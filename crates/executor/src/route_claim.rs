@@ -6,7 +6,8 @@
 //! name that a call would have there.
 //!
 //! Strangers share their keys, and a webhook's may be as easy to guess as an order's number. So each request with such a key
-//! has a name of its own, and only one with the same headers is given the outcome. Any other is refused.
+//! has a name of its own, and only one with the same headers is given the outcome. Any other is refused. Those that
+//! [proxies add](hence_wire::route::PROXY_HEADERS) may differ if the route has not read them, as the outcome then owes them nothing.
 //!
 //! Invariants:
 //!
@@ -119,9 +120,14 @@ impl<'a> RouteClaim<'a> {
 
     /// The fingerprint of its receipt, if that has this `name`.
     fn fingerprint(&self, namespace: &str, name: u128) -> u64 {
+        let headers = if self.job.has_read_proxy_header { self.sent.headers } else { self.sent.own_headers };
+        self.fingerprint_with(namespace, name, headers)
+    }
+
+    fn fingerprint_with(&self, namespace: &str, name: u128, headers: u128) -> u64 {
         let proof = match self.salt {
             _ if self.sent.is_verified && !self.is_strangers() => self.sender(),
-            Some(_) => self.sent.headers,
+            Some(_) => headers,
             None => 0,
         };
         let (mark, secret) = match (self.salt, self.salt_of_name()) {
@@ -172,9 +178,16 @@ impl<'a> RouteClaim<'a> {
 
     /// The fingerprints that its receipt may have, besides that of an attempt with this `name`.
     pub fn other_fingerprints(&self, namespace: &str, name: u128) -> Vec<u64> {
-        let names = self.name_of_copies(namespace).into_iter().flat_map(|it| [it, self.name(namespace)]);
-        let others = names.filter(|&other| other != name).map(|other| self.fingerprint(namespace, other));
-        others.chain(self.claim_at_level_1(namespace).map(|it| it.fingerprint)).collect()
+        let mut others = Vec::new();
+        for other in self.name_of_copies(namespace).into_iter().chain([self.name(namespace)]) {
+            let headers = [self.sent.own_headers, self.sent.headers];
+            others.extend(headers.map(|headers| self.fingerprint_with(namespace, other, headers)));
+        }
+        others.dedup();
+        let own = self.fingerprint(namespace, name);
+        others.retain(|&other| other != own);
+        others.extend(self.claim_at_level_1(namespace).map(|it| it.fingerprint));
+        others
     }
 
     /// Its key, as level 1 has it.

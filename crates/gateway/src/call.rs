@@ -273,10 +273,7 @@ impl Directory {
             token,
             key,
             retired: retired.filter(|_| is_mutation).cloned(),
-            // A later attempt may run code that has gained a guard since.
-            begins_unguarded: is_mutation
-                && (declared.is_some_and(|it| it.guard.is_none())
-                    || app.retired.once_unguarded.contains(call.function)),
+            begins_unguarded: is_mutation && begins_unguarded(app, call.function),
             name: None,
             step: None,
             date,
@@ -288,6 +285,12 @@ impl Directory {
         };
         if app.scale.max == 0 { Err(Problem::Stopped) } else { Ok(request) }.map(|request| (request, reached))
     }
+}
+
+/// Whether a mutation begins under no guard. A later attempt may run code that has gained one since.
+pub(crate) fn begins_unguarded(app: &App, mutation: &str) -> bool {
+    app.manifest.functions.get(mutation).is_some_and(|it| it.guard.is_none())
+        || app.retired.once_unguarded.contains(mutation)
 }
 
 /// Refuses the reader of a stream whose receiver may have records that the cluster has lost.

@@ -46,6 +46,7 @@ mod send_window;
 mod sends;
 mod steps;
 mod stutter;
+mod successors;
 mod terms;
 mod trace;
 mod window;

@@ -102,7 +102,8 @@ impl Job {
     }
 
     /// Gives it the code and secrets that `map` has, and returns whether that is other code. If that code is not for it, it fails
-    /// as a call that came now would. Where that is not known, its client is told to send it again.
+    /// as a call that came now would. Where that is not known, its client is told to send it again. A route's request then gets
+    /// [`Problem::NoSuchRoute`], on which it is [matched again](crate::successors).
     pub fn take_code_of(&mut self, map: &Map) -> Result<bool, Problem> {
         let Request { app, function, code, secrets, caller, step, key, .. } = &mut self.request;
         let old = self.map.as_ref().and_then(|map| map.apps.get(app));
@@ -111,9 +112,12 @@ impl Job {
         if old.manifest.namespace != new.manifest.namespace {
             return Err(Problem::Unavailable);
         }
-        // A query's lease may be unconfirmed, and a route's path may now lead to another route.
-        let is_final = key.is_some() && step.is_none() && route::parts(function).is_none();
-        let refusal = |problem| if is_final { problem } else { Problem::Unavailable };
+        let refusal = |problem| match route::parts(function) {
+            Some(_) => Problem::NoSuchRoute,
+            None if key.is_some() && step.is_none() => problem,
+            // A query's lease may be unconfirmed.
+            None => Problem::Unavailable,
+        };
         let is = new.manifest.functions.get(function).ok_or_else(|| refusal(Problem::NoSuchFunction))?;
         if was.mutation != is.mutation || step.is_some() && was.timer != is.timer {
             return Err(Problem::Unavailable);

@@ -14,10 +14,11 @@ use crate::credentials::{self, Credential};
 /// What an HTTP worker has made of a request that has a key, and may write.
 #[derive(Clone, Copy, Debug)]
 pub struct Sent<Part> {
-    /// These three are as in a [`RouteKey`].
+    /// These four are as in a [`RouteKey`].
     pub sender: Option<Part>,
     pub request: u128,
     pub headers: u128,
+    pub own_headers: u128,
     /// A credential that the route does not ask for, if it is good but perhaps for its dates. Otherwise this is empty.
     pub unasked: Part,
     /// What level 1 has in place of a stranger's key that could be guessed: a hash of the whole request.
@@ -26,9 +27,9 @@ pub struct Sent<Part> {
 
 impl<Part> Sent<Part> {
     pub(crate) fn map<'a, Other>(&'a self, mut convert: impl FnMut(&'a Part) -> Other) -> Sent<Other> {
-        let Sent { sender, request, headers, unasked, key_at_level_1 } = self;
+        let &Sent { ref sender, request, headers, own_headers, ref unasked, key_at_level_1 } = self;
         let (sender, unasked) = (sender.as_ref().map(&mut convert), convert(unasked));
-        Sent { sender, request: *request, headers: *headers, unasked, key_at_level_1: *key_at_level_1 }
+        Sent { sender, request, headers, own_headers, unasked, key_at_level_1 }
     }
 }
 
@@ -50,6 +51,7 @@ impl Directory {
                     is_verified: is_checked || self.verifies(app, sent.unasked, date),
                     request: sent.request,
                     headers: sent.headers,
+                    own_headers: sent.own_headers,
                     at_level_1: at_level_1.and_then(|key| self.salts.of(&key).map(|salt| (key, salt))),
                 };
                 (key.into(), Some(route.into()))

@@ -151,6 +151,9 @@ pub trait Host {
         self.environment(call).map(|it| &it.secrets)
     }
 
+    /// Says that a route has read a [proxy's header](hence_wire::route::PROXY_HEADERS), on which its outcome may now depend.
+    fn note_proxy_header(&mut self, _call: CallId) {}
+
     /// Says which guard the call needs before its body runs. `value` is JSON. An error ends the call.
     fn hold_guard(&mut self, _call: CallId, _name: &str, _value: &str) -> Result<(), String> {
         Ok(())

@@ -15,6 +15,18 @@ use crate::map::{App, Map};
 
 pub const METHODS: [&str; 7] = ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"];
 
+/// Proxies add these, to say where a request came from or to trace it. A retry may have other values, but a route may trust them.
+/// This is part of the disk format.
+pub const PROXY_HEADERS: [&str; 7] = [
+    "cf-connecting-ip",
+    "cf-ray",
+    "forwarded",
+    "true-client-ip",
+    "x-amzn-trace-id",
+    "x-forwarded-for",
+    "x-real-ip",
+];
+
 /// `matchit` panics at 26.
 const MAX_PARAMETERS: usize = 16;
 

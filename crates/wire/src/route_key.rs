@@ -18,6 +18,8 @@ pub struct RouteKey {
     pub request: u128,
     /// A hash of its headers, but for those that only trace or frame it.
     pub headers: u128,
+    /// The same without the values of [proxies' headers](crate::route::PROXY_HEADERS).
+    pub own_headers: u128,
     /// The key that it has at level 1, if that is not the client's own.
     pub at_level_1: Option<(Text, Salt)>,
 }

@@ -49,7 +49,14 @@ fn request(function: &str, key: &str, caller: Caller, route: Option<RouteKey>) -
 fn route_key(caller: &Caller, key: &str) -> RouteKey {
     let is_verified = caller.scope() != Some("");
     let at_level_1 = (!is_verified && !is_random(key)).then(|| ("hashed".into(), Salt([2; 16])));
-    RouteKey { sender: caller.scope().map(Into::into), is_verified, request: 3, headers: 4, at_level_1 }
+    RouteKey {
+        sender: caller.scope().map(Into::into),
+        is_verified,
+        request: 3,
+        headers: 4,
+        own_headers: 4,
+        at_level_1,
+    }
 }
 
 fn begin(request: Request, io: &mut Outbox) -> Executor {

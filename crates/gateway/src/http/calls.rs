@@ -11,7 +11,7 @@ use super::places::WaitingPlaces;
 use super::queues::{Inbox, Outbox, Stranger};
 use super::request::{Request, unescape};
 use super::response::Reply;
-use super::routes::{Found, hash_of_headers, key_at_level_1, name_and_port};
+use super::routes::{Found, hashes_of_headers, key_at_level_1, name_and_port};
 use super::source::{reading, source};
 use crate::credentials::{self, Credential, Keys};
 use crate::route_key::Sent;
@@ -164,10 +164,12 @@ impl Calls<'_> {
         let sent = key.zip(sender.as_ref()).map(|(key, sender)| {
             let is_good = |bearer| keys.identify(found.app, None, bearer, credentials::hash(bearer)).is_ok();
             let names_sender = sender.as_deref() != Some("");
+            let [headers, own_headers] = if is_random(key) { [0; 2] } else { hashes_of_headers(request) };
             Sent {
                 sender: sender.as_deref(),
                 request: found.hash_of_request(request),
-                headers: if is_random(key) { 0 } else { hash_of_headers(request) },
+                headers,
+                own_headers,
                 unasked: if !is_checked && names_sender && is_good(request.bearer) {
                     request.bearer
                 } else {

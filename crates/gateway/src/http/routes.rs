@@ -9,9 +9,10 @@ use hence_jobs::hash;
 use hence_lattice::Text;
 use hence_wire::Table;
 use hence_wire::map::Map;
-use hence_wire::route::{METHODS, Routes};
+use hence_wire::route::{METHODS, PROXY_HEADERS, Routes};
 use http::{HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 use super::request::{Request, number, text, unescape};
 use crate::Problem;
@@ -107,6 +108,27 @@ impl Sites {
         }
     }
 
+    /// The route that a request is for now, given the [arguments](Found::arguments) that an earlier one had, and those for it.
+    pub fn find_again(&self, arguments: &str) -> Option<Result<(Found<'_>, String), Problem>> {
+        #[derive(Deserialize)]
+        struct Earlier<'a> {
+            method: &'a str,
+            path: String,
+            params: &'a RawValue,
+            headers: Host,
+        }
+        #[derive(Deserialize)]
+        struct Host {
+            host: String,
+        }
+        let Earlier { method, path, params, headers } = serde_json::from_str(arguments).ok()?;
+        Some(self.find(&headers.host, method, &path, false)?.map(|found| {
+            let new = serde_json::to_string(&found.params).expect("they are all text");
+            let [old, new] = [params.get(), &new].map(|params| format!(r#","params":{params}"#));
+            (found, arguments.replacen(&old, &new, 1))
+        }))
+    }
+
     /// The token in a link's `?session=`. Any other value there is the app's own.
     pub fn session_in<'a>(&self, query: &'a str) -> Option<Cow<'a, str>> {
         let (_, token) = form_urlencoded::parse(query.as_bytes()).find(|(name, _)| name == "session")?;
@@ -188,11 +210,18 @@ fn headers_of<'a>(request: &'a Request) -> BTreeMap<Text, Cow<'a, str>> {
     headers
 }
 
-/// See [`RouteKey::headers`](hence_wire::route_key::RouteKey::headers). This is part of the disk format.
-pub fn hash_of_headers(request: &Request) -> u128 {
+/// The `headers` and `own_headers` of a [`RouteKey`](hence_wire::route_key::RouteKey). This is part of the disk format.
+pub fn hashes_of_headers(request: &Request) -> [u128; 2] {
+    /// No header can have this value. A route can tell that a header is there without reading it, so its name still counts.
+    const UNREAD: &str = "\n";
     let mut headers = headers_of(request);
     headers.retain(|name, _| !FRAMING.contains(&name.as_str()) && !OF_ONE_TRY.contains(&name.as_str()));
-    hash(&Vec::from_iter(headers.iter().flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()])))
+    [&[][..], &PROXY_HEADERS].map(|unread| {
+        let lines = headers.iter().flat_map(|(name, value)| {
+            [name.as_bytes(), if unread.contains(&name.as_str()) { UNREAD } else { value }.as_bytes()]
+        });
+        hash(&Vec::from_iter(lines))
+    })
 }
 
 /// See [`Sent::key_at_level_1`](crate::route_key::Sent::key_at_level_1).
@@ -251,6 +280,21 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "it is applied again")]
+    fn known_issue_a_strangers_key_of_level_1_is_another_at_another_port() {
+        let [first, retry] = [7700, 12000].map(|port| {
+            let sent = format!("POST /a HTTP/1.1\r\nHost: a.test:{port}\r\nIdempotency-Key: 1\r\n\r\n");
+            let Parsed::Whole(request, _) = Parser::default().parse(sent.as_bytes()) else {
+                panic!("it is not whole")
+            };
+            let name = &Text::from("a.test");
+            let found = Found { app: name, function: name, host: name, params: BTreeMap::new() };
+            key_at_level_1(&found.arguments(&request, false))
+        });
+        assert_eq!(first, retry, "it is applied again");
+    }
+
+    #[test]
     fn no_change_alters_the_hashes_that_a_routes_receipts_are_named_by() {
         let sent =
             b"POST /a?b HTTP/1.1\r\nHost: A.test:1\r\nSignature: c\r\nVia: d\r\nContent-Length: 1\r\n\r\ne";
@@ -258,8 +302,12 @@ mod tests {
         let name = &Text::from("a.test");
         let found = Found { app: name, function: name, host: name, params: BTreeMap::new() };
         assert_eq!(found.hash_of_request(&request), hash(&[b"a.test", b"POST", b"/a", b"b", b"e"]));
-        assert_eq!(hash_of_headers(&request), hash(&[b"signature", b"c"]));
+        assert_eq!(hashes_of_headers(&request), [hash(&[b"signature", b"c"]); 2]);
         let arguments = r#"{"method":"POST","path":"/a","search":"b","params":{},"query":{"b":""},"body":"ZQ==","headers":{"content-length":"1","host":"A.test:1","signature":"c","via":"d"}}"#;
         assert_eq!(found.arguments(&request, false), arguments);
+
+        let sent = b"POST / HTTP/1.1\r\nHost: a\r\nX-Real-IP: f\r\n\r\n";
+        let Parsed::Whole(proxied, _) = Parser::default().parse(sent) else { panic!("it is not whole") };
+        assert_eq!(hashes_of_headers(&proxied), [b"f", b"\n"].map(|value| hash(&[b"x-real-ip", value])));
     }
 }

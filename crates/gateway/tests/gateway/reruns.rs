@@ -1,7 +1,7 @@
 //! Guarded requests that a ledger turns away, as a deploy has replaced their code.
 
 use hence_causal::Time;
-use hence_gateway::Gateway;
+use hence_gateway::{Call, Gateway, Routed};
 use hence_wire::auth::Access;
 use hence_wire::map::{App, CodeId, Function, Timer};
 use hence_wire::message::dispatch::{Action, Dispatch, Order, Step, Task};
@@ -96,5 +96,56 @@ fn a_call_that_the_new_code_does_not_take_is_answered_as_a_later_one_is() {
         a_call(&mut rig);
         rig.run(500);
         assert_eq!([rig.calls[0].status, rig.calls[1].status], [Some(status); 2]);
+    }
+}
+
+fn set_routes(app: &mut App, routes: &[(&str, Access)]) {
+    let route = |&(name, access): &(&str, _)| {
+        (name.into(), Function { mutation: true, access, ..Function::default() })
+    };
+    app.manifest.functions = routes.iter().map(route).collect();
+    app.manifest.functions.insert("GET /".into(), Function::default());
+    app.hosts.insert("app.test".into());
+}
+
+fn arguments(params: &str) -> String {
+    format!(
+        r#"{{"method":"POST","path":"/a/1","search":"","params":{params},"query":{{"":"","params":"1"}},"body":"","headers":{{"host":"app.test:80"}}}}"#
+    )
+}
+
+fn a_request_for_a_route(rig: &mut Rig) {
+    edit(rig, |app| set_routes(app, &[("POST /a/:x", Access::Key)]));
+    let route = Some(Routed { host: "app.test:80", method: "POST", path: "/a/1", ..Routed::default() });
+    rig.send(Call { route, arguments: &arguments(r#"{"x":"1"}"#), ..call("POST /a/:x", None) });
+}
+
+#[test]
+fn a_request_whose_route_has_gone_runs_again_as_the_one_that_its_path_now_leads_to() {
+    for (route, params) in
+        [("POST /a/:y", r#"{"y":"1"}"#), ("POST /*all", r#"{"all":"a/1"}"#), ("POST /a/1", "{}")]
+    {
+        let rig = overtake(a_request_for_a_route, |app| set_routes(app, &[(route, Access::Anyone)]));
+        let [first, again] = rig.seen(0) else { panic!("it has not run again as {route}") };
+        assert_eq!(
+            (again.code, &*again.function, &*again.arguments),
+            (CodeId(2), route, &*arguments(params))
+        );
+        assert_ne!(again.key, first.key);
+    }
+}
+
+#[test]
+fn a_request_that_no_route_now_takes_is_answered_as_a_later_one_is() {
+    for (route, status) in [
+        (("POST /b", Access::Key), 404),
+        (("PUT /a/:x", Access::Key), 405),
+        (("POST /a/:y", Access::User), 403),
+        (("POST /a/:x", Access::User), 403),
+        // This one would get the credential, which the gateway has not kept.
+        (("POST /a/:y", Access::Unchecked), 503),
+    ] {
+        let rig = overtake(a_request_for_a_route, |app| set_routes(app, &[route]));
+        assert_eq!((rig.calls[0].status, rig.seen(0).len()), (Some(status), 1), "{route:?}");
     }
 }

@@ -207,6 +207,45 @@ fn a_key_that_can_be_guessed_applies_once_and_gives_a_forger_nothing() {
 }
 
 #[test]
+fn a_retry_may_come_from_another_address_unless_the_route_has_read_that() {
+    let mut bank = Bank::new(&[PLAIN]);
+    let routes = [
+        ("plain", "{}", "Object.keys(headers)", 200),
+        ("guarded", "{ guard: 'id' }", "headers.signature", 200),
+        ("reads", "{}", "headers['x-forwarded-for']", 409),
+        ("copies", "{}", "({ ...headers })", 409),
+        ("passes", "{}", "await ctx.call(echo, headers)", 409),
+        ("stores", "{}", "seen.put(ctx, 'last', headers)", 409),
+        (
+            "computes",
+            "{ guard: { name: 'a', value: (it) => it.headers['x-forwarded-for'].length } }",
+            "0",
+            409,
+        ),
+    ];
+    let code = routes.map(|(name, options, looks, _)| {
+        format!(
+            "export const {name} = route.post('/{name}/:id', {options}, async (ctx, request) => {{
+                const {{ headers }} = request;
+                return {looks}, pay(ctx, request);
+            }});"
+        )
+    });
+    let shared = "import { register } from 'hence';
+        const seen = register('seen');
+        export const echo = query((ctx, it) => it);";
+    bank.cluster.deploy(&bank.cluster.write_app("club", &(source(&[]) + shared + &code.concat())));
+    for (name, .., status) in routes {
+        let sent = Try { path: format!("/{name}/1"), ..Try::new(name) }.with("X-Forwarded-For", "192.0.2.1");
+        let first = bank.apply(&sent);
+        let moved = bank.send(&sent.with("X-Forwarded-For", "192.0.2.2"));
+        assert!(moved.0 == status && (moved == first) == (status == 200), "{name} got {moved:?}");
+        assert_eq!(bank.send(&sent.with("X-Real-IP", "192.0.2.1")).0, 409, "{name}");
+        assert_eq!((bank.send(&sent), bank.times(&sent)), (first, 1), "{name}");
+    }
+}
+
+#[test]
 fn each_user_has_keys_of_their_own_even_once_the_route_is_open() {
     let mut bank = Bank::new(&[CHECKED]);
     let applied = [random_key(), "1".into()].map(|key| {

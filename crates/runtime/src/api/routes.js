@@ -1,10 +1,23 @@
 "use strict";
-/** @typedef {{ method: string, path: string, search: string, params: object, query: object, headers: object, body: string }} Parts */
+/** @typedef {{ method: string, path: string, search: string, params: object, query: object, headers: Record<string, string>, body: string }} Parts */
 /**
  * Wraps a route's body, which takes a request and gives a response, as a function from JSON to JSON.
- * @param {{ bytesOf(base64: string): Uint8Array, textOf(base64: string): string, respond(response: unknown): unknown }} natives
+ * @param {{ bytesOf(base64: string): Uint8Array, textOf(base64: string): string, respond(response: unknown): unknown, noteProxyHeader(): void }} natives
+ * @param {string[]} proxyHeaders
  */
-({ bytesOf, textOf, respond }) => {
+({ bytesOf, textOf, respond, noteProxyHeader }, proxyHeaders) => {
+  /**
+   * A mutation's retry may differ in a proxy's header only if that was never read.
+   * @param {Record<string, string>} headers
+   */
+  const noteReads = (headers) => {
+    for (const name of proxyHeaders) {
+      let value = headers[name];
+      if (value === undefined) continue;
+      Object.defineProperty(headers, name, { get: () => (noteProxyHeader(), value), set(it) { value = it; } });
+    }
+  };
+
   class Request {
     #body;
     /** @type {Uint8Array | undefined} */
@@ -21,6 +34,7 @@
       this.query = query;
       this.headers = headers;
       this.#body = body;
+      if (method !== "GET" && method !== "HEAD") noteReads(headers);
     }
 
     get bytes() { return (this.#bytes ??= bytesOf(this.#body)); }

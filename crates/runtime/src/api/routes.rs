@@ -89,12 +89,25 @@ fn call_script(engine: &Engine, function: &str, argument: Ref) -> Attempt<Js> {
             ("bytesOf", Native::Web(|it| it.engine.vm.byte_array(&request_body(it)?))),
             ("textOf", Native::Web(text_of)),
             ("respond", Native::Web(respond)),
+            ("noteProxyHeader", Native::Web(note_proxy_header)),
         ];
         let make = vm.run_script("hence?routes", include_str!("routes.js"))?;
-        vm.call(make.get(), Ref::UNDEFINED, &[engine.natives.object_with(vm, natives)?.get()])
+        let proxy_headers = vm.array_of(route::PROXY_HEADERS.map(|name| vm.ascii(name)))?;
+        vm.call(
+            make.get(),
+            Ref::UNDEFINED,
+            &[engine.natives.object_with(vm, natives)?.get(), proxy_headers.get()],
+        )
     })?;
     engine.declarations.borrow_mut().route_script = Some(script.clone());
     vm.call(vm.property(script.get(), function)?.get(), Ref::UNDEFINED, &[argument])
+}
+
+fn note_proxy_header(Arguments { engine, .. }: &Arguments) -> Attempt<Js> {
+    engine.with_host(|host| {
+        engine.running.id().into_iter().for_each(|call| host.note_proxy_header(call));
+        Ok(Js::UNDEFINED)
+    })
 }
 
 fn request_body(arguments: &Arguments) -> Attempt<Vec<u8>> {
