@@ -34,15 +34,17 @@ pub fn check(model: &Model) -> Verdict {
     Ok(())
 }
 
+/// By rule 921, results may also be true of their view's own time. But all must be true of one time.
 fn compare(model: &Model, watch: usize, results: &[Value], view: &View) -> Verdict {
+    let at = |now| compare_at(model, watch, results, view, now);
+    at(view.ceiling()).or_else(|_| at(view.snapshot()))
+}
+
+fn compare_at(model: &Model, watch: usize, results: &[Value], view: &View, now: Time) -> Verdict {
     let seen = model.in_view(view);
     for (steps, result) in model.history.watches[watch].queries.iter().zip(results) {
-        // By rule 921, a result is also true of its view's own time.
-        let [expected, later] = [view.snapshot(), view.ceiling()]
-            .map(|now| model.reads_of_watch(steps, Sight { seen: &seen, now }));
-        if result["reads"] != expected && result["reads"] != later
-            || result["version"] != results[0]["version"]
-        {
+        let expected = model.reads_of_watch(steps, Sight { seen: &seen, now });
+        if result["reads"] != expected || result["version"] != results[0]["version"] {
             let steps = serde_json::to_string(steps).expect("steps serialize");
             return Err(format!(
                 "watch {watch} is not true of {view:?}\n  steps    {steps}\n  shows    {result}\n  expected {expected}"
