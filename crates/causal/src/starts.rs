@@ -350,6 +350,19 @@ pub(crate) mod tests {
         assert!(starts.has_view(1, &write(10, 0)), "it is refused");
     }
 
+    /// The last ledger ran on for long after the one before it had stopped.
+    #[test]
+    #[should_panic(expected = "it is refused after 66 restarts")]
+    fn known_issue_a_sound_view_of_an_anchored_ledger_is_refused_once_its_starts_ends_are_dropped() {
+        let (mut starts, mut ends) = (Starts::default(), [(10, 10); 8]);
+        ends[7] = (20, 20);
+        restart(&mut starts, Evidence::LastEntries, &[]);
+        for restarts in 1..MAX_STARTS {
+            restart(&mut starts, Evidence::LastEntries, &ends);
+            assert!(starts.has_view(1, &write(20_000_000, 7)), "it is refused after {restarts} restarts");
+        }
+    }
+
     #[test]
     fn a_start_whose_ends_are_dropped_still_tells_lost_records_from_sound_ones() {
         let mut starts = Starts::default();

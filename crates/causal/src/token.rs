@@ -412,6 +412,7 @@ mod tests {
         let leap = 60_000_000;
         let tokens = [(reader(14, &[12]).0, View::at(Time(leap)))];
         assert_eq!(are_lost(&tokens, &[10, leap]), [true, true]);
+        assert_eq!(are_lost(&tokens, &[12, leap]), [false, false]);
     }
 
     /// These are as 6e8331e6 signed them: start 1, the newest record, a frontier of 23 and a snapshot of 23.

@@ -1,6 +1,6 @@
 //! Which indexes a command builds or closes, and what calls get meanwhile.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -9,6 +9,7 @@ use serde_json::json;
 use crate::harness::{Cluster, eventually, fails, has_namespace, succeeds, together};
 use crate::index_upkeep::jobs;
 use crate::indexes::{lines, serving};
+use crate::machines::Foreground;
 
 /// An app whose index has this name, and lists posts by what `words` gives.
 fn app(name: &str, words: &str) -> String {
@@ -165,6 +166,18 @@ fn an_import_that_is_resumed_with_another_family_builds_its_index() {
     assert_eq!(client.call("find", json!("word")).ok(), json!([]));
     succeeds(&mut import("posts"));
     assert_eq!(client.call("find", json!("word")).ok(), json!(["b"]));
+}
+
+/// The import's input has yet to end, so none of it has taken effect.
+#[test]
+#[should_panic(expected = "index_not_built")]
+fn known_issue_a_call_that_reads_an_index_is_refused_for_as_long_as_an_import_lasts() {
+    let (cluster, mut client) = serving(&app("byWord", SPLIT));
+    client.call("put", json!({ "id": "a", "text": "word" })).ok();
+    let log = cluster.scratch.path().join("import.log");
+    let _import = Foreground::start(cluster.command("import app -").stdin(Stdio::piped()), &log);
+    eventually("it has begun", || (client.call("findOrNot", json!("word")).ok() == "not now").then_some(()));
+    assert_eq!(client.post("find", None, br#""word""#).unwrap().body, json!(["a"]));
 }
 
 #[test]

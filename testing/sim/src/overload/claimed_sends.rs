@@ -16,15 +16,17 @@ use super::on_a_large_stack;
 use super::rig::{MILLISECOND, NEAR, Rig, SECOND};
 
 const APP: &str = "import { mutation } from 'hence';
-    export const send = mutation((ctx) => ctx.send({ url: 'http://outside/', headers: { 'Idempotency-Key': ctx.uuid() } }));";
+    export const send = mutation((ctx) => ctx.send({ url: 'http://outside/', headers: { 'Idempotency-Key': ctx.uuid() } }));
+    export const heard = mutation(() => {});
+    export const ask = mutation((ctx) => ctx.send({ url: 'http://outside/', headers: { 'Idempotency-Key': 'k' } }, heard, {}));";
 
-fn sending() -> (Rig, Receiver<()>) {
+fn sending(body_bytes: usize) -> (Rig, Receiver<()>) {
     let mut rig = Rig::cold(NEAR);
     rig.cluster.install(Bundle::of(APP));
     let (note_request, requests) = channel();
     rig.cluster.answer_sends_with(move |Delivery { reply, .. }| {
         note_request.send(()).unwrap();
-        reply.send(Ok(Incoming { status: 200, ..Incoming::default() }));
+        reply.send(Ok(Incoming { status: 200, body: "x".repeat(body_bytes), ..Incoming::default() }));
     });
     (rig, requests)
 }
@@ -32,7 +34,7 @@ fn sending() -> (Rig, Receiver<()>) {
 #[test]
 fn only_one_of_the_gateways_that_are_given_an_order_sends_its_request() {
     on_a_large_stack(|| {
-        let ((mut rig, requests), (note_order, orders)) = (sending(), channel());
+        let ((mut rig, requests), (note_order, orders)) = (sending(0), channel());
         rig.cluster.world.set_filter(move |it| {
             if let Message::Dispatch(Dispatch::Start { order, .. }) = it.message {
                 _ = note_order.send(order.clone());
@@ -55,7 +57,7 @@ fn only_one_of_the_gateways_that_are_given_an_order_sends_its_request() {
 #[test]
 fn a_request_that_was_claimed_before_a_pause_leaves_only_after_it() {
     on_a_large_stack(|| {
-        let (mut rig, requests) = sending();
+        let (mut rig, requests) = sending(0);
         rig.offer(&[], 3 * SECOND);
         rig.cluster.world.set_filter(|it| match it.message {
             Message::Invoke(Invoke::Reply { .. }) => Fate::Hold,
@@ -78,40 +80,56 @@ fn a_request_that_was_claimed_before_a_pause_leaves_only_after_it() {
     });
 }
 
-/// To an executor, a gateway that freezes with a step in its buffer is the same as one whose message is held up.
+/// Holds up the first step whose arguments are as long as a response's body, until 2 s after a pause. To an executor, a gateway
+/// that freezes with a step in its buffer is the same. Returns how many attempts that step makes.
+fn attempts_of_a_late_step(function: &'static str, body_bytes: usize) -> usize {
+    let ((mut rig, requests), (note_step, steps)) = (sending(body_bytes), channel());
+    rig.offer(&[], 3 * SECOND);
+    rig.cluster.world.set_filter(move |it| match it.message {
+        Message::Invoke(Invoke::Request(request))
+            if request.step.as_ref().is_some_and(|step| step.action.can_be_paused())
+                && request.arguments.len() >= body_bytes =>
+        {
+            _ = note_step.send(());
+            Fate::Hold
+        }
+        _ => Fate::Deliver,
+    });
+    let (asked, _) = (rig.cluster.world.now(), rig.arrive(function, 0));
+    while steps.try_recv().is_err() {
+        assert!(rig.offer(&[], MILLISECOND).end < asked + 10 * SECOND, "there is no such step");
+    }
+    let app = rig.cluster.map().apps.keys().next().unwrap().clone();
+    rig.cluster.edit(Edit::PauseJobs { app: app.clone(), paused: true });
+    rig.offer(&[], 2 * SECOND);
+    assert!(rig.cluster.is_operator_idle());
+    let (note_attempt, attempts) = channel();
+    rig.cluster.world.set_filter(move |it| {
+        if let Message::Append(Append::Submit { .. }) = it.message {
+            _ = note_attempt.send(());
+        }
+        Fate::Deliver
+    });
+    rig.offer(&[], 3 * SECOND);
+    let while_paused = attempts.try_iter().count();
+    rig.cluster.edit(Edit::PauseJobs { app, paused: false });
+    rig.offer(&[], 10 * SECOND);
+    assert_eq!(requests.try_iter().count(), 1);
+    while_paused
+}
+
 #[test]
 fn a_step_that_reaches_its_executor_long_after_a_pause_is_not_taken() {
-    on_a_large_stack(|| {
-        let ((mut rig, requests), (note_step, steps)) = (sending(), channel());
-        rig.offer(&[], 3 * SECOND);
-        rig.cluster.world.set_filter(move |it| match it.message {
-            Message::Invoke(Invoke::Request(request)) if request.step.is_some() => {
-                _ = note_step.send(());
-                Fate::Hold
-            }
-            _ => Fate::Deliver,
-        });
-        rig.arrive("send", 0);
-        while steps.try_recv().is_err() {
-            rig.offer(&[], MILLISECOND);
-        }
-        let app = rig.cluster.map().apps.keys().next().unwrap().clone();
-        rig.cluster.edit(Edit::PauseJobs { app: app.clone(), paused: true });
-        rig.offer(&[], 2 * SECOND);
-        assert!(rig.cluster.is_operator_idle());
-        let (note_attempt, attempts) = channel();
-        rig.cluster.world.set_filter(move |it| {
-            if let Message::Append(Append::Submit { .. }) = it.message {
-                _ = note_attempt.send(());
-            }
-            Fate::Deliver
-        });
-        rig.offer(&[], 3 * SECOND);
-        assert_eq!(attempts.try_iter().count(), 0, "the step has been taken");
-        rig.cluster.edit(Edit::PauseJobs { app, paused: false });
-        rig.offer(&[], 10 * SECOND);
-        assert_eq!(requests.try_iter().count(), 1);
-    });
+    on_a_large_stack(|| assert_eq!(attempts_of_a_late_step("send", 0), 0, "the step has been taken"));
+}
+
+#[test]
+#[should_panic(expected = "the step has been taken")]
+fn known_issue_a_large_step_that_reaches_its_executor_long_after_a_pause_is_taken() {
+    let mut attempts = [0; 2];
+    on_a_large_stack(|| attempts = [60_000, 70_000].map(|bytes| attempts_of_a_late_step("ask", bytes)));
+    assert_eq!(attempts[0], 0);
+    assert_eq!(attempts[1], 0, "the step has been taken");
 }
 
 /// The thread that sends requests may run before the gateway's own does.
