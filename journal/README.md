@@ -27,6 +27,7 @@ Begin with the first two.
 | [fences-and-old-expiries](fences-and-old-expiries.md) | How late a run may be saved, and how earlier releases' expiries are converted |
 | [unseen-pauses](unseen-pauses.md) | Confirming a lease by other machines' clocks |
 | [what-disks-and-clocks-cannot-show](what-disks-and-clocks-cannot-show.md) | Telling old storage by closed times, and the limits that have no fix |
+| [narrowed-promises](narrowed-promises.md) | Which of the promises that 424dc34a narrowed are restored, which pay for a fix, and which stand for an open bug |
 | [jobs](jobs.md) | Jobs that count once by receipts alone, and who starts them |
 | [http-routes](http-routes.md) | Routes as ordinary functions, and an origin for each app |
 | [naming-a-routes-receipt](naming-a-routes-receipt.md) | A first move that no deploy can hide, and keys that strangers can guess |

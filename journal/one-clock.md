@@ -41,7 +41,7 @@ Time now leaps at a cold start. `Lineage` took 10 s of closed time as proof that
 Its author ran `hence-check` once (seed 819241) with three kinds of jump, a dead leader, dead controllers and a loss of all power. It kept every promise in 13,767 operations. So did 300 simulated seeds.
 
 `a_token_from_just_after_the_images…` failed twice on a busy machine. Its nodes were frozen for about a second while the images were taken, which outlasts a reservation, and the session that it
-expects to be sound reads only after that. We took that from the logs, and left the test as it is.
+expects to be sound reads only after that. We took that from the logs, and at first left the test as it was. It now makes that session's last read before the images.
 
 ## Tests that were replaced
 

@@ -9,5 +9,6 @@ An earlier release's certificates still kept such a machine from using `etcds://
 etcd itself still goes by the wall clock, so a member on that machine stays out, as one that is down does, until the clock is set. Issuing it new certificates would not help, as it must also accept its peers'.
 
 **Test.** `a_machine_whose_clock_shows_1970_takes_part`, and `a_machine_at_1970_uses_etcd_with_an_earlier_releases_certificates`.
+`known_issue_a_member_of_etcd_whose_clock…` shows what is left. It cannot set etcd's clock back, so it puts the certificate and the other clocks ahead.
 
 **Cost.** These certificates never expired, and others still do. The client uses a part of `ureq` that may change between its minor versions.

@@ -37,4 +37,5 @@ The word may be a later epoch's. So the backup takes it only if it is the proces
 
 **Cost.** `Publish::Detour` has one more field, from level 2.
 
-**What is left.** Reads still wait if every follower that heard the word dies too, after passing it to a cache.
+**What is left.** Reads still wait if every follower that heard the word dies too, after passing it to a cache. Controllers are followers too, so the word must also have missed all of them.
+`known_issue_cold_reads_wait_if_the_only_relay…` shows it.

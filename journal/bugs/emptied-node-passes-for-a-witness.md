@@ -17,7 +17,7 @@ and `a_restart_needs_no_operator_for_the_loss_of_two_machines_that_have_several_
 **Cost.** A new field in `N.epoch`. A new or emptied node sends each leader a few probes, and writes that file once more.
 
 **Which waits are left.** A restart waits only if the nodes that are silent, emptied or old are on three machines in two zones, which is more than may be lost.
-`a_restart_of_every_node_needs_no_operator_whatever_has_become_of_any_two` tries every pair.
+`a_restart_of_every_node_loses_nothing_whatever_has_become_of_any_two` tries every pair.
 A node that joined after the snapshot, and is emptied, passes for a new one. The restored map lacks it, so that is no worse than if it had stayed off.
 
 **An independent check** killed, stopped and emptied nodes of local clusters that were seconds old, and did the same in an upgrade from b050f8b, whose

@@ -28,3 +28,5 @@ A step of over 64 KiB is not checked, as to send it again would only make a slow
 ## Why a send's gap cannot be closed
 
 The receiver is outside, and checks nothing. Whatever a gateway does last before it writes, it may freeze just after, for any length of time. The pause could then only wait for that gateway for ever, or return and be wrong.
+
+`known_issue_a_gateway_that_froze_just_before_writing_a_request…` shows that on real processes, and `known_issue_a_large_step…` shows a job's gap.

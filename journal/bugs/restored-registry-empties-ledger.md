@@ -28,7 +28,7 @@ are at least three, in two zones. `Standing` has two new fields, and `Objection`
   a member's disk is empty too and another node is silent, which makes three machines lost. A node that [has just joined](stalls-after-recovery.md) does not count. `Standing` has a new field.
 
 The tests are `rule_101_…` and `rule_103_…` in `restores.rs`. While every node answers, no two emptied nodes and no new ones make a restart wait
-(`a_restart_of_every_node_needs_no_operator_…`).
+(`a_restart_of_every_node_loses_nothing…`).
 
 At first a node knew that it was emptied only until it restarted. [Its disk now says so](emptied-node-passes-for-a-witness.md).
 

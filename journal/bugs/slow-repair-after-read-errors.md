@@ -23,3 +23,16 @@ In the [whole check](../runs/promises-third-check.md) that missed the limit afte
 `stores_are_whole_soon_after_a_fifth_of_all_their_reads_have_failed` bounds the rounds, but passed before too. The priority has no test, as the simulation has none.
 
 **Cost.** One of a store's two threads for large reads is taken while it rereads, and that work is outside the budget for background work. Scans of small spans take room in the cache of the index.
+
+## What is left
+
+`hence verify` still took 20 s to pass after this fault, on busy cores. The simulation repeats that if a store's turns are long. These are the seconds until it passed, with one seed.
+
+| A turn takes up to | With no errors | With 300 more ids | With 3,000 more |
+|--:|--:|--:|--:|
+| No time | 0.1 | 1.9 | 3.1 |
+| 50 ms | 0.2 | 8.0 | 14.3 |
+| 200 ms | 0.6 | 27.7 | 47.3 |
+
+So a repair takes hundreds of turns, one after another. By reading, a store rereads, replays and commits the rows of one earlier fold at a time, and errors that last for seconds leave many such groups.
+To take them together would change how a store brings its last copy up to date, and was not tried. `known_issue_stores_on_busy_cores…` shows it.

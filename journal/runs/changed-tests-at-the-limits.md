@@ -56,7 +56,7 @@ None was found that a machine a few times slower should fail. New sleeps only gi
 
 ## What was done about it
 
-The checker has the reviewer's remedy, and passed 120 seeds of `--focus dates` with it. The test of a 404 now finds the handle free. The test of many callees has not been tightened.
+The checker has the reviewer's remedy, and passed 120 seeds of `--focus dates` with it. The test of a 404 now finds the handle free. The test of many callees now bounds its bytes: 900 callees allocate 31 MB, and 16 GB if they share no folds.
 
 Three older tests failed in a trial of CI at low priority on a very crowded machine. Two of the benchmark's gave their drivers 5 s to prepare, and now give 15. One of backups took for granted that
 a receipt with a life of 2 s would reach the backup, and now waits for one. Two more failed there, at limits of 30 s and more that they otherwise meet with much room, and were left:

@@ -27,7 +27,7 @@ So a map outranked a chosen one without having been made from it, which the cont
 With rule 1070 the same seed passes, and so does `rule_1070_the_map_of_a_forgotten_cold_start_is_overwritten`.
 
 **What is left.** A controller whose own disk has nothing of that era cannot recognise the forgotten map, and the others take the map from it.
-The storage nodes then stop the cluster as they did here. No seed has shown that.
+The storage nodes then stop the cluster as they did here. No seed has shown that, but `known_issue_a_forgotten_cold_start…` does, if that controller starts first.
 
 ## The other seeds
 

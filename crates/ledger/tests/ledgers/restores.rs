@@ -630,7 +630,7 @@ fn a_restart_of_every_node_with_any_two_emptied_needs_an_operator_only_if_both_a
 
 /// Each of the two is off, emptied or back from an image. One member alone on its own disk always waits.
 #[test]
-fn a_restart_of_every_node_needs_no_operator_whatever_has_become_of_any_two() {
+fn a_restart_of_every_node_loses_nothing_whatever_has_become_of_any_two() {
     #[derive(Clone, Copy, Debug, PartialEq)]
     enum Harm {
         Off,
