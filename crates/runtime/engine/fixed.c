@@ -38,17 +38,18 @@ static uint8_t reviewed_owners(JSContext *ctx, JSStackFrame *writer) {
     if (!trust_of(ctx, writer).depends_on_callers)
         return by_default;
     /* A bit for each of the frames, with the outermost as the lowest. */
-    uint64_t excepted = 0;
+    uint64_t excepted = 0, sparing = 0;
     for (JSStackFrame *frame = writer; frame && code_of(frame)->author.package == package; frame = authored(frame->prev_frame)) {
         struct Trust trust = trust_of(ctx, frame);
         if (trust.is_barred)
             return named;
         named |= trust.within;
         excepted = excepted << 1 | (trust.is_listed && !trust.within);
+        sparing = sparing << 1 | trust.spares_instances;
     }
     /* A package may call its own setters to set itself up on first use. The app calls one directly, or through one wrapper. */
     if (by_default)
-        return excepted & 3 ? named : by_default | named;
+        return named | (excepted & 3 ? 0 : sparing & 3 ? by_default & ~(1 << INSTANCE) : by_default);
     return excepted ? 0 : named;
 }
 
@@ -91,7 +92,7 @@ static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSCo
     if (is_loading && (author.is_loader || (origin.owner == PACKAGE && is_package_setting_up(writer))))
         return STANDS;
     if (origin.is_kept)
-        return author.package && author.package == origin.package ? STANDS : DOUBTED;
+        return author.package && author.package == (origin.package ?: origin.given_to) ? STANDS : DOUBTED;
     if (author.package && author.package == origin.given_to)
         owner = 1 << origin.given_owner;
     else if (!author.package || author.package != origin.package)

@@ -13,6 +13,8 @@ struct Keeping {
     JSStackFrame *frame;
     /* It is held, and has `is_keeping`. */
     void *thing;
+    /* The package, if it keeps what its callbacks make. */
+    uint8_t callbacks_package;
 };
 
 /* The frame at whose end the things that `writer` stores count as kept. There is none if its package only leaves them behind. */
@@ -30,7 +32,8 @@ static void note_keeping(JSContext *ctx, JSStackFrame *writer, void *thing) {
     if (!keeper)
         return;
     struct Extras *extras = &ctx->rt->extras;
-    extras->keeping = copy_of(&(struct Keeping){extras->keeping, keeper, thing}, sizeof(struct Keeping), sizeof(struct Keeping));
+    struct Keeping keeping = {extras->keeping, keeper, thing, trust_of(ctx, keeper).keeps_callbacks ? code_of(keeper)->author.package : 0};
+    extras->keeping = copy_of(&keeping, sizeof(keeping), sizeof(keeping));
     extras->keeper = keeper;
     ORIGIN(thing).is_keeping = true;
     JS_REF_COUNT(thing)++;
@@ -77,6 +80,12 @@ static void find_newest(JSRuntime *rt, JSObject *object) {
     }
 }
 
+static void search_newest(JSRuntime *rt, DynBuf *found, void *thing, bool (*takes)(void *, void *)) {
+    search = (struct Search){found, {thing}, takes};
+    find_newest(rt, thing);
+    search_from(rt, found, takes);
+}
+
 static bool is_within(JSStackFrame *inner, JSStackFrame *outer) {
     while (inner && inner != outer)
         inner = inner->prev_frame;
@@ -88,14 +97,13 @@ static no_inline void guard_kept(JSContext *ctx, JSStackFrame *ending) {
     struct Extras *extras = &ctx->rt->extras;
     DynBuf found;
     js_dbuf_init(ctx, &found);
-    keeping_package = code_of(ending)->author.package;
     for (struct Keeping *it; (it = extras->keeping) && !is_within(ending->prev_frame, it->frame); js_free(ctx, it)) {
         extras->keeping = it->earlier;
         ORIGIN(it->thing).is_keeping = false;
+        guard_callbacks_state(ctx, it);
+        keeping_package = code_of(ending)->author.package;
         found.size = 0;
-        search = (struct Search){&found, {it->thing}, is_newly_kept};
-        find_newest(ctx->rt, it->thing);
-        search_from(ctx->rt, &found, is_newly_kept);
+        search_newest(ctx->rt, &found, it->thing, is_newly_kept);
         release_thing(ctx, it->thing);
     }
     extras->keeper = extras->keeping ? extras->keeping->frame : NULL;

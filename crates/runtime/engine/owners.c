@@ -97,6 +97,8 @@ static INLINE void note_variable(JSContext *ctx, JSVarRef *variable) {
     variable->origin = (struct Origin){0};
     if (is_setting_up(ctx->rt))
         note_origin(ctx->rt, variable, NULL);
+    else if (ctx->rt->extras.has_reviewed_code)
+        note_callbacks_variable(ctx->rt, variable);
 }
 
 static INLINE void note_new_property(JSContext *ctx, JSObject *object) {

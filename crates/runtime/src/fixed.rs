@@ -64,6 +64,10 @@ pub struct Trust {
     pub may_keep: bool,
     /// Whether it may change the numbers in an object that it was given.
     pub may_renumber: bool,
+    /// Whether it is excepted just for what its package made for the app.
+    pub spares_instances: bool,
+    /// Whether its package caches what the app's callbacks make.
+    pub keeps_callbacks: bool,
 }
 
 /// Their state is a counter or a seeded generator.

@@ -85,6 +85,8 @@ pub fn trust(file: &str, function: &str) -> Trust {
         trust.keeps |= !line.has("+", "leaves") || line.has("^", function);
         trust.may_keep |= !line.has("+", "leaves") || line.words.iter().any(|word| word.starts_with('^'));
         trust.may_renumber |= line.has("+", "numbers");
+        trust.spares_instances |= line.has(".", function);
+        trust.keeps_callbacks |= line.has("+", "callbacks");
         trust.is_listed |= line.has("", function) || line.has("-", function);
     }
     trust.depends_on_callers = lines_of_package(file).any(Line::names_functions);

@@ -284,6 +284,47 @@ fn what_a_reviewed_package_makes_in_a_call_and_keeps_is_fixed_for_other_code() {
 }
 
 #[test]
+fn the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixed() {
+    let package = "let last; export const hold = (it) => { last = it; return it() },
+        lazy = (make) => { const it = {}; return { get: () => it.made ??= make(), run() { return this.get().next() } } }";
+    let call = |state: &str, body| {
+        let file = "node_modules/zod/a.js";
+        let top_level = format!(
+            "import {{ hold, lazy }} from '{file}'; const make = () => {{ {state} }}, it = lazy(() => ({{ next: make() }}))"
+        );
+        answer(file, package, &top_level, body)
+    };
+    for state in [
+        "let n = 0; return () => ++n",
+        "const it = { inner: [] }; return () => it.inner.push(1)",
+        "const all = new Set(); return () => all.add({}).size",
+        "const table = new Uint8Array(1); return () => ++table[0]",
+        "const all = [1, 2].values(); return () => all.next().value",
+    ] {
+        for body in ["it.run()", "it.get().next()"] {
+            assert_refused(&call(state, body), state);
+        }
+        assert_eq!(
+            call(state, "return [hold(make()), lazy(() => ({ next: make() })).run()]"),
+            "[1,1]",
+            "{state}"
+        );
+    }
+    let state =
+        "const least = [1]; return () => { let sum = 0; least.forEach((it) => sum += it); return { sum } }";
+    assert_eq!(call(state, "it.run(); return ++it.run().sum"), "2");
+}
+
+#[test]
+fn a_method_that_may_not_change_the_top_levels_instance_may_still_fill_a_cache() {
+    let file = "node_modules/ajv/a.js";
+    let package = "const cache = {}; export class Ajv { all = []; addSchema(it) { return this.all.push(cache[it] ??= it) } }";
+    let top_level = format!("import {{ Ajv }} from '{file}'; const shared = new Ajv()");
+    assert_eq!(answer(file, package, &top_level, "return new Ajv().addSchema('a')"), "1");
+    assert_refused(&answer(file, package, &top_level, "shared.addSchema('a')"), "shared");
+}
+
+#[test]
 fn a_reviewed_package_may_fill_in_what_it_was_given_but_not_count_in_it() {
     let package = "let kept; export const keep = (it) => { kept = it }, bump = () => ++kept.n, call = (name) => kept[name](),
         fill = () => { kept.n++; kept.compiled ??= 1; kept.errors = null; kept.n-- }";

@@ -1,0 +1,59 @@
+/* A reviewed package may call the app's code on first use, and keep what that gives, as `z.lazy` does. Under Node a closure made
+   then would last, so the app could count in it. Its variables, and the objects that they lead to, are fixed once the package has it.
+
+   Each variable notes which package's callback made it. The package may run such a closure long before it returns, so those that
+   it has stored are also looked for just before that. */
+
+static uint8_t calling_package(JSStackFrame *frame) {
+    for (int depth = 0; frame && depth < MOST_FRAMES_TO_A_LOAD; depth++, frame = authored(frame->prev_frame)) {
+        if (code_of(frame)->author.package > 1)
+            return depth ? code_of(frame)->author.package : 0;
+    }
+    return 0;
+}
+
+static void note_callbacks_variable(JSRuntime *rt, JSVarRef *variable) {
+    JSStackFrame *frame = authored(rt->current_stack_frame);
+    if ((variable->origin.given_to = calling_package(frame)))
+        variable->origin.owner = code_of(frame)->author.package ? INSTANCE : APP;
+}
+
+static bool leads_to_callbacks_state(void *parent, void *child) {
+    struct Origin holder = ORIGIN(parent), *held = &ORIGIN(child);
+    if (IS_SEALED(child) || held->is_late || held->is_kept || held->is_found || (held->package && held->package != keeping_package))
+        return false;
+    bool is_state;
+    if (JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF) {
+        is_state = held->given_to == keeping_package;
+        /* Any other of the app's is the call's own. */
+        if (!is_state && holder.package != keeping_package)
+            return false;
+    } else if ((is_state = !held->package && holder.is_kept && holder.given_to == keeping_package)) {
+        held->given_to = keeping_package, held->owner = holder.owner;
+    }
+    if (is_state)
+        IS_GUARDED(child) = IS_INSIDE_GUARDED(child) = held->is_kept = true;
+    return held->is_found = true;
+}
+
+static void guard_callbacks_state(JSContext *ctx, struct Keeping *keeping) {
+    if (!(keeping_package = keeping->callbacks_package))
+        return;
+    DynBuf found;
+    js_dbuf_init(ctx, &found);
+    search_newest(ctx->rt, &found, keeping->thing, leads_to_callbacks_state);
+    forget_found(&found);
+}
+
+/* The engine calls this as a function begins, while something may have been stored. */
+static no_inline void before_callback(JSContext *ctx, JSStackFrame *frame) {
+    JSObject *function = JS_VALUE_GET_OBJ(frame->cur_func);
+    if (IS_SEALED(function) || function->origin.package || function->origin.is_called_back)
+        return;
+    JSStackFrame *caller = authored(frame->prev_frame);
+    if (!caller || code_of(caller)->author.package <= 1)
+        return;
+    function->origin.is_called_back = true;
+    for (struct Keeping *it = ctx->rt->extras.keeping; it; it = it->earlier)
+        guard_callbacks_state(ctx, it);
+}
