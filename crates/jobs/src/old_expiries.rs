@@ -106,20 +106,24 @@ impl Expiry {
     pub fn add_date(&mut self, name: &str) {
         self.at = self.at.max(name.parse().ok().filter(|&at| at <= MAX_DATE));
     }
+}
 
-    /// The writes that give the key its date and remove the old dates. They must be saved in one record.
-    /// That leaves only fields of the second queue, which then mean nothing, and go with [`last_writes`].
-    pub fn conversion(self, namespace: &str) -> impl Iterator<Item = Write> {
-        let write = |family, op, id| Write { family, op, ids: [id].into() };
-        let (jobs, dates, queue, Target { family, kind, id }) =
-            (Hidden::Jobs.family(namespace), self.dates(), self.first_queue(), self.target);
-        let date = self
-            .at
-            .map(|at| write(Family::new(namespace, &family, kind), Op::Expire(Time::from_millis(at)), id));
-        let fields =
-            self.fields.into_iter().map(move |name| write(jobs, Op::AssignField(name, None), queue.clone()));
-        date.into_iter().chain(fields).chain([write(jobs, Op::Clear, dates)])
+/// The writes that give some keys their dates and remove the old dates. They must be saved in one record.
+/// That leaves only fields of the second queue, which then mean nothing, and go with [`last_writes`].
+pub fn conversion(namespace: &str, expiries: Vec<Expiry>) -> Vec<Write> {
+    let write = |family, op, id| Write { family, op, ids: [id].into() };
+    let (jobs, mut writes) = (Hidden::Jobs.family(namespace), Vec::new());
+    let old_dates = Write { family: jobs, op: Op::Clear, ids: expiries.iter().map(Expiry::dates).collect() };
+    for expiry in expiries {
+        let (queue, Target { family, kind, id }) = (expiry.first_queue(), expiry.target);
+        let family = Family::new(namespace, &family, kind);
+        writes.extend(expiry.at.map(|at| write(family, Op::Expire(Time::from_millis(at)), id)));
+        writes.extend(
+            expiry.fields.into_iter().map(|name| write(jobs, Op::AssignField(name, None), queue.clone())),
+        );
     }
+    writes.push(old_dates);
+    writes
 }
 
 /// The writes that empty these queues, once all their expiries have been converted.
@@ -143,7 +147,7 @@ mod tests {
         }
         let mut expiry = expiries.0.remove(&job).unwrap();
         dates.iter().for_each(|name| expiry.add_date(name));
-        let writes = Vec::from_iter(expiry.conversion("app"));
+        let writes = conversion("app", vec![expiry]);
         assert_eq!(
             writes.iter().filter(|it| matches!(it.op, Op::AssignField(_, None))).count(),
             queued[0].len()

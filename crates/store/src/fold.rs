@@ -137,7 +137,10 @@ impl Folder {
         sink: &mut Sink,
     ) -> Result<()> {
         let family = head.family;
-        let mut life = if self.dated.contains(&family) { self.reader.life(head)? } else { Life::default() };
+        let is_cleared =
+            || briefs.clone().next().is_some_and(|first| matches!(first.change.delta().op, Op::Clear));
+        let may_have_life = self.dated.contains(&family) && !is_cleared();
+        let mut life = if may_have_life { self.reader.life(head)? } else { Life::default() };
         // Appends give a key no life, so they need nothing from the journal.
         if life.is_undated() && briefs.clone().all(|brief| brief.as_append().is_some()) {
             return self.feeds.fold(head, briefs.filter_map(Brief::as_append), sink);

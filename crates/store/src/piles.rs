@@ -91,7 +91,8 @@ impl<'a> Briefs<'a> {
     /// Returns what the change's entries know it by.
     fn add(&mut self, change: &'a Change, touches: usize) -> u32 {
         let is_wide = touches >= WIDE;
-        let is_read_first = matches!(change.family.kind(), Kind::Set | Kind::Map | Kind::Versions);
+        let is_read_first = matches!(change.family.kind(), Kind::Set | Kind::Map | Kind::Versions)
+            && !matches!(change.delta().op, Op::Clear);
         let briefs = &mut self.0[usize::from(is_wide)];
         let number = u32::try_from(briefs.len() << FLAG_BITS).expect("no store has memory for so many");
         briefs.push(Brief::of(change));

@@ -188,7 +188,7 @@ impl<'a> Conversion<'a> {
             for (expiry, dates) in some.iter_mut().zip(dates) {
                 dates.page(None, u32::MAX).for_each(|(name, _)| expiry.add_date(name));
             }
-            records.push(some.into_iter().flat_map(|it| it.conversion(self.namespace)).collect());
+            records.push(old_expiries::conversion(self.namespace, some));
         }
         records.push(old_expiries::last_writes(self.namespace, queues));
         Ok(records)
