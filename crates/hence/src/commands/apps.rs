@@ -102,7 +102,7 @@ pub fn deploy(cluster: &Cluster, app: &str, code: (Bundle, Manifest), purpose: P
     let functions = manifest.functions.keys().map(|name| name.as_str()).filter(|it| !index::is_reserved(it));
     let (functions, next) = (functions.collect::<Vec<_>>().join(", "), manifest.clone());
     let edit = Edit::Deploy { app: app.into(), bundle: Arc::new(bundle), manifest, allow_loss };
-    let (map, built) = indexes::switch_code(cluster, &before, app, &next, edit)?;
+    let (map, built) = indexes::switch_code(cluster, &before, app, &next, &[], edit)?;
     let deployed = app_named(&map, app)?;
     indexes::rewound::announce(app, deployed);
     let mut report = format!("Deployed {app} {}: {functions}", short(deployed.code));
@@ -148,7 +148,8 @@ impl Rollback {
             "there is no earlier deploy to go back to"
         );
         let next = app.earlier.last().map_or(&app.manifest, |deploy| &deploy.manifest);
-        let (map, built) = indexes::switch_code(cluster, &before, &self.app, next, edit)?;
+        let changed = indexes::changed_by_rollback(cluster, &before, app);
+        let (map, built) = indexes::switch_code(cluster, &before, &self.app, next, &changed, edit)?;
         let now = app_named(&map, &self.app)?.code;
         ensure!(
             Some(now) == to,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use hence_lattice::{Family, Key, Kind, Place, Text};
 use hence_wire::index::{self, BUILD, Index, Phase};
-use hence_wire::map::Map;
+use hence_wire::map::{Manifest, Map};
 use hence_wire::message::survey::Selection;
 
 use super::{is_built, mark_now, move_on, next_mark, publish, raise};
@@ -35,14 +35,24 @@ pub const RENEW_EVERY: Duration = Duration::from_secs(8);
 type Unbuilt = (Text, bool, Option<Text>);
 
 pub struct Build<'a> {
-    pub cluster: &'a Cluster,
-    pub app: &'a str,
-    pub name: &'a Text,
-    pub index: &'a Index,
-    pub is_of_map: bool,
+    cluster: &'a Cluster,
+    app: &'a str,
+    name: &'a Text,
+    index: &'a Index,
+    is_of_map: bool,
 }
 
-impl Build<'_> {
+impl<'a> Build<'a> {
+    pub fn of(
+        cluster: &'a Cluster,
+        app: &'a str,
+        manifest: &Manifest,
+        name: &'a Text,
+        index: &'a Index,
+    ) -> Self {
+        Build { cluster, app, name, index, is_of_map: manifest.families[&index.family].kind == Kind::Map }
+    }
+
     /// `None` if it was built already.
     pub fn run(&self) -> Result<Option<String>> {
         let &Build { cluster, app, name, index, .. } = self;
@@ -85,7 +95,7 @@ impl Build<'_> {
     }
 
     /// Returns how many ids it has done, or `None` if that must wait for the app to have executors.
-    fn fill(&self, map: &Map) -> Result<Option<usize>> {
+    pub fn fill(&self, map: &Map) -> Result<Option<usize>> {
         await_ledgers("Building an index", map.version, self.cluster)?;
         let ids = with_retries(|| self.list(map))?;
         let count = ids.len();

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hence_causal::Time;
-use hence_lattice::{Key, Kind, Op, Selector, Text, Value, Write};
+use hence_lattice::{Key, Op, Selector, Text, Value, Write};
 use hence_wire::index::{self, Change, Index, Phase};
 use hence_wire::map::{Manifest, Map};
 use hence_wire::message::admin::{Declined, Edit, Status};
@@ -25,7 +25,7 @@ use super::state::look_up;
 use crate::cluster::{Cluster, app_named, in_parallel};
 use crate::terminal::{print, table};
 use build::Build;
-pub use unchanged::keep_unchanged;
+pub use unchanged::{changed_by_rollback, keep_unchanged};
 
 const CLOSINGS_AT_ONCE: usize = 32;
 
@@ -195,8 +195,7 @@ pub fn build(cluster: &Cluster, app: &str) -> Result<Vec<String>> {
                 "the index {name} is not built, so calls that read it are refused: `hence indexes {app} --build` tries again"
             )
         };
-        let is_of_map = manifest.families[&index.family].kind == Kind::Map;
-        match (Build { cluster, app, name, index, is_of_map }).run().with_context(advice) {
+        match Build::of(cluster, app, manifest, name, index).run().with_context(advice) {
             Ok(line) => report.extend(line),
             Err(error) => failure = failure.or(Some(error)),
         }
@@ -204,28 +203,53 @@ pub fn build(cluster: &Cluster, app: &str) -> Result<Vec<String>> {
     failure.map_or(Ok(report), Err)
 }
 
+/// Gives each built index of level 1 any entries that it lacks, as a deploy at that level can miss a change to its function.
+/// Pages are served meanwhile.
+pub fn fill_those_of_level_1(cluster: &Cluster) -> Result<()> {
+    let (status, mut failure) = (status_after_all_writes(cluster)?, None);
+    let map = &status.map;
+    for (app, deployed) in &map.apps {
+        for (name, index) in unchanged::of_level_1(deployed) {
+            let fill = || {
+                let build = Build::of(cluster, app, &deployed.manifest, name, index);
+                if is_built(cluster, &status, app, name)? && build.fill(map)?.is_none() {
+                    // The app is stopped, and its start builds what is closed.
+                    Closing::of(cluster, map, app, |it, _| it == name)?.close(std::iter::empty())?;
+                }
+                anyhow::Ok(())
+            };
+            failure =
+                failure.or(fill().with_context(|| format!("cannot check the index {name} of {app}")).err());
+        }
+    }
+    failure.map_or(Ok(()), Err)
+}
+
 /// The context of an error that came after a deploy or a rollback had taken effect.
 #[derive(Debug, thiserror::Error)]
 #[error("the code is live")]
 pub struct CodeIsLive;
 
-/// Makes an `edit` that gives the app the `next` code, and builds that code's indexes.
+/// Makes an `edit` that gives the app the `next` code, and builds that code's indexes. Some that it lists alike may have `changed`.
 pub fn switch_code(
     cluster: &Cluster,
     before: &Map,
     app: &str,
     next: &Manifest,
+    changed: &[Text],
     edit: Edit,
 ) -> Result<(Arc<Map>, Vec<String>)> {
-    let map = match before.apps.get(app).map(|it| &it.manifest).filter(|it| it.indexes != next.indexes) {
+    let present = before.apps.get(app).map(|it| &it.manifest);
+    let map = match present.filter(|it| it.indexes != next.indexes || !changed.is_empty()) {
         None => cluster.edit(edit)?,
         Some(present) => {
             // Indexes are not closed for an edit that would be refused anyway.
             let mut draft = before.clone();
             draft.apps.values_mut().for_each(|app| app.index_phases.clear());
             hence_control::apply(&edit, &mut draft).map_err(Declined::Invalid)?;
-            let going =
-                Closing::of(cluster, before, app, |name, index| next.indexes.get(name) != Some(index))?;
+            let going = Closing::of(cluster, before, app, |name, index| {
+                next.indexes.get(name) != Some(index) || changed.contains(name)
+            })?;
             let built = going.built()?;
             // A restore may have brought the mark of one that comes, with a map from before it.
             let coming =

@@ -23,7 +23,7 @@ pub fn finalise(cluster: &Cluster) -> Result<()> {
     // Even if this controller has the level already, an earlier try may have left others without it.
     let map = cluster.edit(Edit::Finalise(Level::NEWEST))?;
     print(format!("The cluster is at {}, and builds that do not know it cannot join", map.level));
-    Ok(())
+    crate::commands::indexes::fill_those_of_level_1(cluster).context("it is finalised, but run this again")
 }
 
 /// Fails if the `level` could shut out a node that runs, or one that has data or a vote.

@@ -160,6 +160,28 @@ fn an_index_has_no_reach_until_the_upgrade_is_finalised_and_is_then_built_for_a_
 }
 
 #[test]
+fn a_change_that_level_1_has_missed_is_mended_by_finalising_and_a_rollback_over_it_builds_the_index() {
+    let (cluster, ..) = assert_opens_whole("424dc34a-blog");
+    let deploy = |method: &str| {
+        let source = format!(
+            r#"import {{ index, mutation, query, register }} from "hence";
+            String.prototype.slug = function () {{ return this.{method}(); }};
+            const tags = register("tags"), bySlug = index("bySlug", tags, (tag) => [{{ in: tag.slug() }}]);
+            export const put = mutation((ctx, id) => tags.put(ctx, id, "Rust"));
+            export const count = query(async (ctx) => (await bySlug.page(ctx, "Rust".slug())).items.length);"#
+        );
+        cluster.deploy(&cluster.write_app("tags", &source))
+    };
+    deploy("toUpperCase").call("put", json!("first")).ok();
+    let mut client = deploy("toLowerCase");
+    client.call("put", json!("second")).ok();
+    cluster.run_until_it_succeeds("upgrade finalise");
+    assert_eq!(client.call("count", json!({})).ok(), 2);
+    assert!(cluster.run("rollback tags").contains("Built"));
+    assert_eq!(client.call("count", json!({})).ok(), 2);
+}
+
+#[test]
 fn a_backup_of_424dc34a_is_restored_whole() {
     let ((old, mut facts), new) = (unpack("424dc34a-blog"), Cluster::unstarted());
     succeeds(&mut new.restore_command(&old, "--storage 3"));
