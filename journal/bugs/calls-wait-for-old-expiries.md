@@ -10,6 +10,9 @@
 On one copy of that data, with the whole cluster on three cores and release builds, the wait went from 94 s to 62 s, in one run each. The three stores took 160 s of CPU in those 62 s, about half of it to fold the new records.
 So what is left is the work of giving each key its date, and it grows with their number.
 
+A later profile had 42% of all CPU time in the stores' folds, much of it reading keys before writing them. Half of those were maps of old dates that were only being cleared. A fold no longer reads a key that it clears, and a record's clears are one write.
+With debug builds on three cores of a busy host, in one run each, the folds went from 95 s of CPU to 70 s, and the wait from 85 s to 66 s. Other threads' time fell by about an eighth between those runs too, so some of that is the host.
+
 **What would end it.** None of these was built.
 
 | Option | What stands in its way |

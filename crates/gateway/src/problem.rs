@@ -165,7 +165,7 @@ impl Problem {
             TooSlow => (408, "request_timeout", "the request took too long to arrive"),
             KeyReused => (409, "key_reused", "this idempotency key was first used with other arguments"),
             StreamRewound(Time::ZERO) => (409, "stream_rewound", "ids have been lost, and only the receiver can name those that it has. List its ids in a file, and then run `hence changes APP STREAM --ids FILE`"),
-            StreamRewound(_) => (409, "stream_rewound", "the cluster has been restored, so the receiver may have changes that are lost. Delete its records whose version is above VERSION, and then run `hence changes APP STREAM --rewound VERSION`"),
+            StreamRewound(_) => (409, "stream_rewound", "the data has come from a backup, so the receiver may have changes that are lost. Delete its records whose version is above VERSION, and then run `hence changes APP STREAM --rewound VERSION`"),
             KeyExpired(_) => (410, "key_expired", "this idempotency key is too old to tell whether it was applied"),
             BodyTooLarge => (413, "body_too_large", "a body may be 4 MiB at most"),
             HeadTooLarge => (431, "headers_too_large", "headers may be 32 KiB and 100 lines at most"),

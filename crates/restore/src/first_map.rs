@@ -50,9 +50,7 @@ fn restore_app(app: &mut App, cut: Time) {
     // The map's versions begin again, and a later retirement must not pass for one of these.
     app.retired.mutations.values_mut().for_each(|it| it.version = 0);
     app.has_old_expiries = true;
-    for stream in Vec::from_iter(app.streams().map(hence_lattice::Text::from)) {
-        app.rewind_stream(stream, cut);
-    }
+    app.rewind_streams(cut);
     for phase in app.index_phases.values_mut() {
         if let index::Phase::Closed(mark) = *phase {
             *phase = index::Phase::Closing(mark);

@@ -142,6 +142,13 @@ impl App {
         let noted = self.retired.rewound_streams.0.entry(name).or_insert(version);
         *noted = version.min(*noted);
     }
+
+    /// The same for all that it has or has had.
+    pub fn rewind_streams(&mut self, version: Time) {
+        Vec::from_iter(self.streams().map(Text::from))
+            .into_iter()
+            .for_each(|it| self.rewind_stream(it, version));
+    }
 }
 
 impl Manifest {

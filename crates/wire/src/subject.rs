@@ -50,7 +50,7 @@ impl Edit {
             | Edit::GrowLedgers { .. }
             | Edit::Finalise(_)
             | Edit::EndRestore
-            | Edit::StopStreams(_)
+            | Edit::RewindStreams(_)
             | Edit::Join(_) => part(CLUSTER, "progress"),
         }
     }

@@ -13,7 +13,7 @@ pub const APP: &str = r#"import { changes, mutation, register } from "hence";
     export const put = mutation((ctx, all: object) => Object.entries(all).forEach(([id, value]) => posts.put(ctx, id, value)));
     export const remove = mutation((ctx, id: string) => posts.delete(ctx, id));"#;
 
-fn serving() -> (Cluster, Client) {
+pub fn serving() -> (Cluster, Client) {
     let cluster = Cluster::unstarted();
     cluster.up("--storage 3");
     let client = cluster.deploy(&cluster.write_app("app", APP));

@@ -1,11 +1,13 @@
 //! No reader of a stream goes on while its receiver may have records that the cluster has lost.
 
 use std::fs;
+use std::path::Path;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::changes::{APP, received};
-use crate::harness::{Cluster, eventually, succeeds};
+use crate::changes::{APP, received, serving};
+use crate::harness::{Client, Cluster, eventually, succeeds};
 use crate::offline_export::files_of_lines;
 use crate::store_files::{BRISK, PURGING, flip, store_folders, wait_until_committed, wait_until_trimmed};
 
@@ -13,6 +15,14 @@ const LOST: &str = "a \"lost\"\nid";
 
 fn take(cluster: &Cluster, app: &str) -> String {
     succeeds(cluster.command(&format!("changes {app} out --once")).args(["--", "cat"])) + "\n"
+}
+
+/// Leaves the app stopped.
+fn import(cluster: &Cluster, app: &str, export: &Path) -> Client {
+    let client = cluster.deploy(&cluster.write_app(app, APP));
+    cluster.run(&format!("scale {app} --max 0"));
+    succeeds(cluster.command(&format!("import {app}")).args(files_of_lines(export)));
+    client
 }
 
 /// Gives a cluster whose stores have lost the record [`LOST`], and the lines that its receiver had taken before.
@@ -57,9 +67,7 @@ fn a_receiver_that_lists_its_ids_is_rid_of_those_that_an_offline_export_lacks() 
     let ((old, lines), new) = (with_a_lost_record(), Cluster::unstarted());
     old.run("export app out --offline");
     new.up("--storage 3");
-    new.deploy(&new.write_app("app", APP));
-    new.run("scale app --max 0");
-    succeeds(new.command("import app").args(files_of_lines(&old.scratch.path().join("out"))));
+    import(&new, "app", &old.scratch.path().join("out"));
     new.run("scale app --max 1");
     assert_is_mended_by_its_ids(&new, &lines);
 }
@@ -93,5 +101,40 @@ fn a_stream_that_a_backup_never_knew_is_rewound_when_it_is_deployed_again() {
         // Only its first deploy stops it.
         new.deploy(&new.write_app(app, &format!("{APP} export const more = mutation(() => 1);")));
         assert_eq!(received(&format!("{lines}\n{}", take(&new, app))), left);
+    }
+}
+
+#[test]
+fn a_moved_stream_gives_a_deletion_that_comes_before_its_build() {
+    let (cluster, mut client) = serving();
+    client.call("put", json!({ "kept": 1, "removed": 1 })).ok();
+    let mut lines = take(&cluster, "app");
+    cluster.run("export app out");
+    let mut client = import(&cluster, "copy", &cluster.scratch.path().join("out"));
+    // With no way to a gateway it starts the app, and cannot build.
+    let mut starting = cluster.command("scale copy --max 1");
+    let mut starting =
+        starting.env("HENCE_GATEWAY", "http://127.0.0.1:1").stderr(Stdio::null()).spawn().unwrap();
+    client.call("remove", json!("removed")).ok();
+    starting.kill().unwrap();
+    starting.wait().unwrap();
+    cluster.run_until_it_succeeds("indexes copy --build");
+    eventually("the receiver has the deletion", || {
+        lines += &take(&cluster, "copy");
+        (received(&lines) == json!({ "kept": 1 })).then_some(())
+    });
+}
+
+#[test]
+fn a_stream_from_a_backup_stays_rewound_through_exports() {
+    let (cluster, _) = serving();
+    cluster.back_up();
+    cluster.wait_until_backed_up();
+    succeeds(cluster.command("export app first").arg("--from").arg(cluster.backup_folder()));
+    for (app, export, next) in [("copy", "first", "second"), ("moved", "second", "third")] {
+        import(&cluster, app, &cluster.scratch.path().join(export));
+        cluster.run(&format!("export {app} {next}"));
+        cluster.run(&format!("scale {app} --max 1"));
+        assert!(cluster.refuses(&format!("changes {app} out --once")).contains("--rewound"));
     }
 }

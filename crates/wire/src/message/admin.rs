@@ -198,8 +198,8 @@ pub enum Edit {
     StopBackup(crate::level::Since<2, u64>),
     /// Lets the readers of an app's [rewound](crate::map::Retired::rewound_streams) stream go on.
     ResumeStream(crate::level::Since<2, crate::index::Stream>),
-    /// Rewinds these streams to version zero, as their registers may have lost any id.
-    StopStreams(crate::level::Since<2, Vec<crate::index::Stream>>),
+    /// Refuses these streams' readers, as their receivers may have lost records above a version.
+    RewindStreams(crate::level::Since<2, (Vec<crate::index::Stream>, Time)>),
 }
 
 impl Edit {

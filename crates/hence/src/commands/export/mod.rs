@@ -16,7 +16,7 @@ use hence_causal::Time;
 use hence_jobs::Hidden;
 use hence_lattice::{Family, Kind, Text};
 use hence_store::jsonl::{Lines, Summary};
-use hence_wire::map::{Declaration, Manifest, Map};
+use hence_wire::map::{App, Declaration, Map};
 use hence_wire::message::replicate::Receipt;
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use tempfile::TempDir;
@@ -69,14 +69,13 @@ struct Draft {
     scratch: TempDir,
     /// For the lines of its streams' families, from which their deletions are then listed.
     streams: TempDir,
-    manifest: Manifest,
+    app: App,
     /// Each folder to write to, and its families by name. The first is `streams`.
     outputs: Vec<(PathBuf, BTreeMap<Family, Text>)>,
     /// Since 1970. The cluster may have applied any idempotency key that is dated earlier.
     date: Duration,
     /// Its keys hold no later cluster time, in milliseconds. It is left out unless it is later than `date`.
     time: Option<u64>,
-    has_lost_writes: bool,
 }
 
 /// A file in each of a draft's outputs.
@@ -109,12 +108,11 @@ impl Export {
             None => online::write(&self, &cluster()?),
         }?;
         moved_streams::write(
-            &draft.manifest,
+            &draft.app,
             draft.streams.path(),
             draft.folder.path(),
             draft.date.as_millis() as u64,
             self.part.map(|(part, _)| part),
-            draft.has_lost_writes,
         )?;
         draft.outputs.iter().try_for_each(|(folder, _)| File::open(folder)?.sync_all())?;
         let named =
@@ -165,11 +163,10 @@ impl Draft {
             folder,
             scratch: beside()?,
             streams,
-            manifest: app.manifest.clone(),
+            app: app.clone(),
             outputs,
             date: UNIX_EPOCH.elapsed()?,
             time: None,
-            has_lost_writes: false,
         })
     }
 

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use hence_causal::Time;
 use hence_lattice::Span;
 use hence_lattice::spans::Spans;
 use hence_wire::map::{Node, Role};
@@ -39,7 +40,9 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
     let written = written.into_iter().collect::<Result<_>>().context("nothing was exported")?;
     draft.write_used_keys(|write| ledgers.read_receipts(write))?;
     let report = Report::new(written, &stores, &ledgers);
-    draft.has_lost_writes = !report.whole;
+    if !report.whole {
+        draft.app.rewind_streams(Time::ZERO);
+    }
     write_json(&draft.folder.path().join(report::FILE), &report)?;
     Ok((draft, report.keys, report.findings()))
 }

@@ -1,8 +1,8 @@
 //! Carries a stream's deletions through an export and an import.
 //!
 //! An import builds a stream again from the records that it brings. But the stream's receiver may have others: those whose deletions had
-//! yet to be read, and those that expire before that build. So an export lists their ids, in lines that begin as its headers do.
-//! If the export has lost writes, it cannot list them all, and its import [stops](super::rewound) the stream.
+//! yet to be read, and those that go before that build finds them. So an export lists every id that the receiver may have, in lines that
+//! begin as its headers do. If the receiver may be ahead of the export, the import [rewinds](super::rewound) the stream.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -14,7 +14,7 @@ use hence_causal::Time;
 use hence_lattice::{Family, Kind, Op, Text, Write};
 use hence_runtime::StreamEntry;
 use hence_wire::index::{Stream, families_of, shards_in};
-use hence_wire::map::Manifest;
+use hence_wire::map::{App, Manifest};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
@@ -32,12 +32,12 @@ pub struct Ids {
     /// The export has no value for these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     gone: Vec<Text>,
-    /// It has one for these, with a date.
+    /// It has one for these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    dated: Vec<Text>,
-    /// Others may be gone too.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    lossy: bool,
+    kept: Vec<Text>,
+    /// The receiver may have other ids above this version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rewound: Option<Time>,
 }
 
 /// The names of an app's streams, each with its number of shards.
@@ -52,14 +52,7 @@ pub fn families(manifest: &Manifest, namespace: &str) -> BTreeMap<Family, Text> 
 }
 
 /// Adds a file to an `export` with this `date`, if it needs one. `hidden` is a folder with the lines of the streams' [`families`].
-pub fn write(
-    manifest: &Manifest,
-    hidden: &Path,
-    export: &Path,
-    date: u64,
-    part: Option<u32>,
-    has_lost_writes: bool,
-) -> Result<()> {
+pub fn write(app: &App, hidden: &Path, export: &Path, date: u64, part: Option<u32>) -> Result<()> {
     #[derive(Deserialize)]
     struct Set {
         family: Text,
@@ -70,7 +63,6 @@ pub fn write(
     struct Record {
         family: Text,
         id: Text,
-        expires: Option<u64>,
         #[serde(default, deserialize_with = "is_present")]
         value: bool,
     }
@@ -78,10 +70,10 @@ pub fn write(
         IgnoredAny::deserialize(value).map(|_| true)
     }
 
-    let mut lines = Vec::new();
+    let (manifest, mut lines) = (&app.manifest, Vec::new());
     for (stream, _) in streams_in(manifest) {
         let ([entries, records], source) = (families_of(stream), &manifest.indexes[stream].family);
-        let (mut gone, mut dated) = (BTreeSet::new(), Vec::new());
+        let (mut gone, mut kept) = (BTreeSet::new(), Vec::new());
         read_lines(hidden, |Set { family, id, value }| {
             if family == entries {
                 gone.extend(value.iter().filter_map(|it| StreamEntry::id_of(it)).map(Text::from));
@@ -89,15 +81,15 @@ pub fn write(
                 gone.insert(id);
             }
         })?;
-        read_lines(export, |Record { family, id, expires, value }| {
-            if family == *source && value && gone.remove(&id) && expires.is_some() {
-                dated.push(id);
+        read_lines(export, |Record { family, id, value }| {
+            if family == *source && value && gone.remove(&id) {
+                kept.push(id);
             }
         })?;
         let of = || Ids { name: stream.into(), ..Ids::default() };
         lines.extend(Vec::from_iter(gone).chunks(IDS_A_LINE).map(|ids| Ids { gone: ids.into(), ..of() }));
-        lines.extend(dated.chunks(IDS_A_LINE).map(|ids| Ids { dated: ids.into(), ..of() }));
-        lines.extend(has_lost_writes.then(|| Ids { lossy: true, ..of() }));
+        lines.extend(kept.chunks(IDS_A_LINE).map(|ids| Ids { kept: ids.into(), ..of() }));
+        lines.extend(app.retired.rewound_streams.0.get(stream).map(|&it| Ids { rewound: Some(it), ..of() }));
     }
     if lines.is_empty() {
         return Ok(());
@@ -131,7 +123,7 @@ impl Ids {
         Ids { name: stream, gone: ids, ..Ids::default() }
     }
 
-    /// Gives an id that is gone its entry. One with a date gets a line, by which the import's build finds it if it has expired by then.
+    /// Gives an id that is gone its entry. One that is kept gets a line, so that its deletion is given even if that comes before the build.
     pub fn save(&self, cluster: &Cluster, app: &str) -> Result<()> {
         let status = cluster.status()?;
         let Some((_, shards)) =
@@ -140,12 +132,13 @@ impl Ids {
             eprintln!("{app} has no stream {}, so its waiting deletions are left out", self.name);
             return Ok(());
         };
-        if self.lossy {
-            rewound::advise(app, &self.name, Time::ZERO);
+        if let Some(version) = self.rewound {
+            rewound::advise(app, &self.name, version);
             return rewound::stop(
                 cluster,
                 &status.map,
                 vec![Stream { app: app.into(), name: self.name.clone() }],
+                version,
             );
         }
         let [entries, records] =
@@ -160,8 +153,8 @@ impl Ids {
             .iter()
             .filter_map(|id| StreamEntry::of(id, shards))
             .map(|it| insert(entries, &it.shard, it.member));
-        let dated =
-            self.dated.iter().filter_map(|id| Some(insert(records, id, StreamEntry::of(id, shards)?.line)));
-        append(cluster, 0, gone.chain(dated).collect(), status.frontier).map(drop)
+        let kept =
+            self.kept.iter().filter_map(|id| Some(insert(records, id, StreamEntry::of(id, shards)?.line)));
+        append(cluster, 0, gone.chain(kept).collect(), status.frontier).map(drop)
     }
 }

@@ -32,10 +32,10 @@ pub fn all_streams(map: &Map) -> Vec<Stream> {
     map.apps.iter().flat_map(of_app).collect()
 }
 
-/// Refuses the readers of streams whose registers may have lost any id. A map of level 1 has no room to say so.
-pub fn stop(cluster: &Cluster, map: &Map, streams: Vec<Stream>) -> Result<()> {
+/// Refuses the readers of streams whose receivers may have lost records above `version`. A map of level 1 has no room to say so.
+pub fn stop(cluster: &Cluster, map: &Map, streams: Vec<Stream>, version: Time) -> Result<()> {
     if map.level >= Level(2) && !streams.is_empty() {
-        cluster.edit(Edit::StopStreams(Since(streams)))?;
+        cluster.edit(Edit::RewindStreams(Since((streams, version))))?;
     }
     Ok(())
 }
@@ -56,7 +56,7 @@ pub fn advise(app: &str, stream: &str, Time(version): Time) {
              `hence changes {app} {stream} --ids FILE`"
         ),
         _ => eprintln!(
-            "The stream {stream} of {app} is stopped, as this cluster was restored. If its receiver has records whose version \
+            "The stream {stream} of {app} is stopped, as a backup may have taken it back. If its receiver has records whose version \
              is above {version}, delete them. Then run `hence changes {app} {stream} --rewound {version}`"
         ),
     }

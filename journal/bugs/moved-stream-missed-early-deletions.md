@@ -1,0 +1,14 @@
+# A moved stream missed the deletions that came before its build
+
+**Found by** an independent check of a record of requests, on the manual's steps for moving an app.
+
+**How it showed.** Jobs that came due during the move deleted 200 records as the app started. The receiver kept all 200 for good, and the stream said that it was built.
+
+**The cause.** A deletion enters a stream only if the record has a line, which says that a receiver may have it. An import brought lines only for records with dates, and left the rest to the build, which lists only records that are still there.
+
+**The fix.** An export lists every id that its stream has given, and the import saves a line for each before its records show.
+Giving every deletion while the stream is unbuilt was turned down: the deletion's sweep may run only after the build, as when jobs are paused.
+
+**The test.** `a_moved_stream_gives_a_deletion_that_comes_before_its_build`.
+
+**The cost.** An export has each streamed id once more, and its import saves one record for each thousand of them. An export that 424dc34a made has no such list.
