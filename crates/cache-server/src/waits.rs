@@ -369,47 +369,29 @@ impl Waits {
 
 #[cfg(test)]
 mod tests {
+    use hence_simnet::Outbox;
     use hence_wire::Message;
 
     use super::*;
 
     const GATEWAY: Peer = Peer::Caller(1);
 
-    /// Time stands still, and it notes the wakes that are sent.
-    #[derive(Default)]
-    struct Wakes(Vec<(Time, bool)>);
-
-    impl Io for Wakes {
-        fn now(&self) -> Moment {
-            Moment(0)
-        }
-        fn wall(&self) -> Time {
-            Time::ZERO
-        }
-        fn random(&mut self) -> u64 {
-            0
-        }
-        fn send(&mut self, _: Peer, message: Message) {
-            if let Message::Wait(Wait::Woken { time, is_certain, .. }) = message {
-                self.0.push((time, is_certain));
-            }
-        }
-        fn flush(&mut self) {}
-        fn backlog(&self, _: Peer) -> usize {
-            0
-        }
-        fn close(&mut self, _: Peer) {}
-        fn halt(&mut self, _: String) {}
+    /// The times of the wakes that have been sent, and whether each was certain.
+    fn wakes(io: &Outbox) -> Vec<(Time, bool)> {
+        Vec::from_iter(io.sent.iter().filter_map(|(_, message)| match *message {
+            Message::Wait(Wait::Woken { time, is_certain, .. }) => Some((time, is_certain)),
+            _ => None,
+        }))
     }
 
-    fn sleep(waits: &mut Waits, snapshot: u64, keys: std::ops::Range<u64>, io: &mut Wakes) {
+    fn sleep(waits: &mut Waits, snapshot: u64, keys: std::ops::Range<u64>, io: &mut Outbox) {
         waits.gateways.entry(GATEWAY).or_default();
         let begin =
             Wait::Begin { id: 1, app: "app".into(), snapshot: Time(snapshot), tags: keys.map(Tag).collect() };
         waits.serve(GATEWAY, begin, None, Time::ZERO, io).unwrap();
     }
 
-    fn write(waits: &mut Waits, key: u64, time: u64, io: &mut Wakes) {
+    fn write(waits: &mut Waits, key: u64, time: u64, io: &mut Outbox) {
         waits.receive(Wake::Written(vec![(Tag(key), Time(time))]), io);
     }
 
@@ -419,18 +401,18 @@ mod tests {
 
     #[test]
     fn a_wait_that_reads_the_same_keys_again_holds_no_more_than_before() {
-        let (waits, io) = (&mut Waits::default(), &mut Wakes::default());
+        let (waits, io) = (&mut Waits::default(), &mut Outbox::default());
         for time in 1..=100 {
             sleep(waits, time - 1, 0..500, io);
             assert_eq!((listings(waits), waits.lingering.len()), (500, 0));
             write(waits, time % 7, time, io);
         }
-        assert_eq!(io.0, Vec::from_iter((1..=100).map(|time| (Time(time), true))));
+        assert_eq!(wakes(io), Vec::from_iter((1..=100).map(|time| (Time(time), true))));
     }
 
     #[test]
     fn a_wait_that_keeps_its_keys_is_woken_for_whatever_its_new_snapshot_lacks() {
-        let (waits, io) = (&mut Waits::default(), &mut Wakes::default());
+        let (waits, io) = (&mut Waits::default(), &mut Outbox::default());
         sleep(waits, 10, 0..3, io);
         [(1, 5), (0, 11), (0, 13)].into_iter().for_each(|(key, time)| write(waits, key, time, io));
         for snapshot in [12, 13] {
@@ -440,13 +422,13 @@ mod tests {
         for snapshot in [19, 20, 4] {
             sleep(waits, snapshot, 0..3, io);
         }
-        let wakes = [(11, true), (13, true), (20, false), (20, false), (13, true)];
-        assert_eq!(io.0, wakes.map(|(time, is_certain)| (Time(time), is_certain)));
+        let expected = [(11, true), (13, true), (20, false), (20, false), (13, true)];
+        assert_eq!(wakes(io), expected.map(|(time, is_certain)| (Time(time), is_certain)));
     }
 
     #[test]
     fn keys_are_let_go_of_as_fast_as_new_read_sets_come() {
-        let (waits, io) = (&mut Waits::default(), &mut Wakes::default());
+        let (waits, io) = (&mut Waits::default(), &mut Outbox::default());
         for turn in 0..300 {
             (0..10).for_each(|rerun| sleep(waits, turn, rerun..1000 + rerun, io));
             waits.poll(|_, _| true, io);

@@ -180,8 +180,8 @@ mod tests {
     use hence_lattice::{Count, Family, Kind, Op, Origin, Record, Write};
 
     use super::*;
-    use crate::outbox::Outbox;
     use crate::recent::MAX_TAGS;
+    use hence_simnet::Outbox;
 
     #[test]
     fn a_gap_with_more_keys_than_can_be_kept_is_fetched_only_once() {

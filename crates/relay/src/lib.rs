@@ -21,8 +21,6 @@ mod broker;
 mod companions;
 mod hot;
 mod mover;
-#[cfg(test)]
-mod outbox;
 mod principal;
 mod pushes;
 mod recent;

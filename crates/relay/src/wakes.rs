@@ -143,7 +143,7 @@ mod tests {
     use hence_wire::Message;
 
     use super::*;
-    use crate::outbox::Outbox;
+    use hence_simnet::Outbox;
 
     /// The tags that each of two subscribers is told of, when these are written.
     fn told(wakes: &mut Wakes, tags: &[u64]) -> [Vec<u64>; 2] {

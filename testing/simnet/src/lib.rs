@@ -25,6 +25,7 @@ mod faults;
 mod host;
 mod network;
 mod offload;
+mod outbox;
 mod probe;
 mod random;
 mod schedule;
@@ -40,6 +41,7 @@ use hence_wire::{Address, Io, Machine, Message, Table, codec};
 pub use cost::Meter;
 pub use host::Host;
 pub use network::{Envelope, Fate};
+pub use outbox::Outbox;
 pub use probe::Probe;
 pub use random::Random;
 

@@ -4,7 +4,7 @@ use hence_wire::Settings;
 use hence_wire::cadence::{HEARTBEAT, MISSED};
 
 use super::*;
-use crate::outbox::Outbox;
+use hence_simnet::Outbox;
 
 const CONTROLLER: Address = Address::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 
