@@ -274,6 +274,20 @@ fn executors_that_froze_together_are_not_held_against_a_call() {
     assert_eq!(middle.callees(), [middle.choices[0], middle.choices[3]]);
 }
 
+/// A zone has been cut off, and the connections to its executors fail before a hedge has found one that answers.
+#[test]
+fn nor_are_those_that_were_lost_before_any_other_had_answered() {
+    let mut middle = Middle::new();
+    middle.silent = middle.choices[..3].to_vec();
+    middle.run(145);
+    middle.lose(0);
+    middle.run(110);
+    middle.lose(1);
+    middle.run(300);
+    assert!(middle.returns.is_empty(), "it has been given up");
+    assert_eq!(middle.callees().last(), Some(&middle.choices[3]));
+}
+
 #[test]
 fn a_call_runs_here_when_all_others_are_frozen() {
     let mut middle = Middle::new();
