@@ -8,26 +8,16 @@ use std::time::Duration;
 use hence_wire::Moment;
 
 use super::effort::Effort;
-use super::places::{Owner, Places};
+use super::places::{Owner, Pass, Places};
 use crate::Ticket;
 use crate::generations::Generations;
 use crate::rota::Rota;
 
 /// A wait whose turn comes later than this is refused.
 pub const MAX_WAIT: Duration = Duration::from_secs(5);
-/// A run that gets no answer for this long gives its places back, so that a slow function does not keep out the others.
-pub const STALL: Duration = Duration::from_millis(250);
 /// For how long a question is taken to read as many keys as when there was no room for them.
 const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
 const GENERATION: usize = 50_000;
-
-/// What a first run holds of its app's places.
-#[derive(Clone, Copy)]
-pub struct Pass {
-    effort: Duration,
-    /// How many of its queries had been answered when it was last looked at.
-    pub answered: usize,
-}
 
 #[derive(Default)]
 pub struct Entrance {

@@ -41,6 +41,7 @@ use crate::routing::{ABANDONED_WAIT, Router};
 use crate::{Call, Problem, Response, Ticket};
 use effort::Effort;
 use link::Link;
+use places::{Pass, STALL};
 use question::Question;
 use quota::Quota;
 use rest::MIN_RERUN_GAP;
@@ -142,29 +143,29 @@ impl Live {
             }
         }
         for ticket in due {
-            self.run(ticket);
-            self.set_timer(ticket, now + entrance::STALL);
+            self.run(ticket, now);
             if self.wait(ticket).is_abandoned {
                 self.wait(ticket).state.run().abandon(now);
             }
         }
     }
 
-    /// Has a first run give its places back if it has had no answer since it was last looked at.
-    fn review_first_run(&mut self, ticket: Ticket, now: Moment) {
+    /// Has a run give its places back if it has had no answer since it was last looked at.
+    fn review_run(&mut self, ticket: Ticket, now: Moment) {
         let wait = self.waits.get_mut(&ticket).expect("it is running");
+        let quota = self.quotas.get_mut(wait.question.app()).expect("it has begun");
         let answered = wait.state.run().effort.queries;
-        if let Some(pass) =
-            wait.pass.take_if(|pass| std::mem::replace(&mut pass.answered, answered) == answered)
-        {
-            self.quotas
-                .get_mut(wait.question.app())
-                .expect("it has begun")
-                .entrance
-                .leave(&wait.end_user, pass);
+        let pass = wait.pass.as_mut().expect("only a run with places has a timer");
+        if std::mem::replace(&mut pass.answered, answered) != answered {
+            return self.set_timer(ticket, now + STALL);
         }
-        let timer = if wait.pass.is_some() { now + entrance::STALL } else { Moment::NEVER };
-        self.set_timer(ticket, timer);
+        if wait.last.is_some() {
+            quota.stall_rerun(&wait.end_user, &mut pass.effort);
+        } else {
+            quota.entrance.leave(&wait.end_user, *pass);
+            wait.pass = None;
+        }
+        self.set_timer(ticket, Moment::NEVER);
     }
 
     /// Makes a request a run of a live query, if it is for one of the `calls`.
@@ -193,13 +194,14 @@ impl Live {
         self.timers.extend((at < Moment::NEVER).then_some((at, ticket)));
     }
 
-    fn run(&mut self, ticket: Ticket) {
+    fn run(&mut self, ticket: Ticket, now: Moment) {
         let run = Run::new(self.wait(ticket).woken_for);
-        self.begin_run(ticket, run);
+        self.begin_run(ticket, run, now);
     }
 
-    fn begin_run(&mut self, ticket: Ticket, run: Run) {
-        self.set_timer(ticket, Moment::NEVER);
+    fn begin_run(&mut self, ticket: Ticket, run: Run, now: Moment) {
+        let timer = self.wait(ticket).pass.map_or(Moment::NEVER, |_| now + STALL);
+        self.set_timer(ticket, timer);
         self.wait(ticket).state = State::Running(Box::new(run));
         self.start_queries(ticket);
     }
@@ -246,19 +248,21 @@ impl Live {
         let run = std::mem::take(wait.state.run());
         let quota = self.quotas.get_mut(wait.question.app()).expect("it has begun");
         wait.hold_results(quota);
-        wait.pass.take().into_iter().for_each(|pass| quota.entrance.leave(&wait.end_user, pass));
+        let is_rerun = wait.last.is_some();
+        if let Some(pass) = wait.pass.take_if(|_| !is_rerun) {
+            quota.entrance.leave(&wait.end_user, pass);
+        }
         quota.entrance.learn(run.effort);
         if run.is_behind_dates {
             let run = Run::catching_up(context.time.max(wait.woken_for));
-            return self.begin_run(ticket, run);
+            return self.begin_run(ticket, run, io.now());
         }
         wait.torn_runs = if run.is_torn { wait.torn_runs + 1 } else { 0 };
         if (1..MAX_TORN_RUNS).contains(&wait.torn_runs) {
-            return self.run(ticket);
+            return self.run(ticket, io.now());
         }
-        let is_rerun = wait.last.is_some();
-        if is_rerun {
-            quota.end_rerun(&wait.end_user, wait.effort_at_once());
+        if let Some(pass) = wait.pass.take() {
+            quota.end_rerun(&wait.end_user, pass.effort);
         }
         // What is wrong with a batch's credential or tokens is no one query's outcome.
         let session = match wait.question.is_batch {
@@ -431,7 +435,7 @@ impl Live {
         let (now, Some(wait)) = (io.now(), self.waits.get_mut(&ticket)) else { return };
         match wait.state {
             State::New(limit) if now >= limit => return self.finish(ticket, Err(Problem::Busy), io),
-            State::Running(_) if now >= wait.timer => return self.review_first_run(ticket, now),
+            State::Running(_) if now >= wait.timer => return self.review_run(ticket, now),
             State::New(_) | State::Running(_) => return,
             State::Asleep(_) | State::Queued => {}
         }
@@ -480,6 +484,7 @@ impl Live {
                     put_off.push((ticket, wait.timer.min(later)));
                     continue;
                 }
+                wait.pass = Some(Pass { effort: wait.effort_at_once(), answered: 0 });
                 quota.charge(wait.effort(), self.busy_apps, now);
                 effort += wait.effort();
                 wait.rest.begin_after(cpu, now);
@@ -488,7 +493,7 @@ impl Live {
         }
         put_off.into_iter().for_each(|(ticket, at)| self.set_timer(ticket, at));
         self.reruns += due.len() as u64;
-        due.into_iter().for_each(|ticket| self.run(ticket));
+        due.into_iter().for_each(|ticket| self.run(ticket, now));
         self.quotas.values().map(Quota::next_rerun).min().unwrap_or(Moment::NEVER)
     }
 

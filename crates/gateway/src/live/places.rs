@@ -11,9 +11,20 @@ use hence_wire::SecretTable;
 const PLACES: usize = 64;
 const EFFORT_A_PLACE: Duration = Duration::from_micros(50);
 const MAX_FOR_ONE: usize = 8;
+/// A run that gets no answer for this long gives its places back, so that a slow function does not keep out the others.
+/// A rerun keeps one, as nothing else bounds how many of those gather while the executors stall.
+pub const STALL: Duration = Duration::from_millis(250);
 
 /// Whose a wait is, as [`hence_wire::auth::Caller::scope`] tells.
 pub type Owner = Option<Text>;
+
+/// What a run holds of its app's places.
+#[derive(Clone, Copy)]
+pub struct Pass {
+    pub effort: Duration,
+    /// How many of its queries had been answered when it was last looked at.
+    pub answered: usize,
+}
 
 #[derive(Default)]
 pub struct Places {

@@ -173,6 +173,12 @@ impl Quota {
         Ok(())
     }
 
+    /// Leaves a rerun only one of the places that it took for this `effort`.
+    pub fn stall_rerun(&mut self, owner: &Owner, effort: &mut Duration) {
+        self.places.give_back(owner, std::mem::take(effort));
+        self.places.take(owner, *effort);
+    }
+
     pub fn end_rerun(&mut self, owner: &Owner, effort: Duration) {
         self.places.give_back(owner, effort);
     }

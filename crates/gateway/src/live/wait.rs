@@ -7,8 +7,7 @@ use hence_lattice::Text;
 use hence_wire::Moment;
 
 use super::effort::Effort;
-use super::entrance::Pass;
-use super::places::Owner;
+use super::places::{Owner, Pass};
 use super::question::Question;
 use super::quota::{Holder, Quota};
 use super::rest::Rest;
@@ -47,6 +46,7 @@ pub struct Wait {
     /// The latest write that it has been woken for.
     pub woken_for: Time,
     pub torn_runs: u32,
+    /// Its run's places: at the entrance if that is its first, and else among the reruns.
     pub pass: Option<Pass>,
     /// Whether its client hung up before its first run.
     pub is_abandoned: bool,

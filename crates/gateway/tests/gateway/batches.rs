@@ -138,6 +138,20 @@ fn first_runs_that_are_stuck_keep_out_no_others() {
     assert_eq!(rig.calls[other].status, Some(200));
 }
 
+/// Each takes eight of the 64 places.
+#[test]
+fn wide_reruns_that_are_stuck_keep_out_others_only_as_narrow_ones_do() {
+    for (waits, reruns) in [(20, 20), (100, 64)] {
+        let (mut rig, _) = with_cache(10_000, true);
+        (0..waits).for_each(|_| _ = rig.send(unchanged(&digest())));
+        rig.run(1000);
+        let before = rig.seen(0).len();
+        rig.world.drive(rig.executors[0], |executor: &mut Executor, _| executor.delay = 60_000 * MILLISECOND);
+        rig.run(20_000);
+        assert_eq!(rig.seen(0).len() - before, reruns);
+    }
+}
+
 /// An app has room for about 560 such waits.
 #[test]
 fn a_wait_that_has_found_no_room_for_its_keys_does_not_run_again_to_be_told_so() {
