@@ -66,6 +66,18 @@ fn a_write_that_meets_full_disks_spends_no_seniority() {
     assert_eq!(status_in_flood(&mut rig, write), 200);
 }
 
+#[test]
+fn a_lull_in_the_overload_takes_no_seniority_from_a_client_that_has_backed_off() {
+    for (lull_millis, status) in [(5000, 200), (40_000, 429)] {
+        let (mut rig, write) = (shedding("key"), Call { key: Some("a"), ..call("key", None) });
+        assert_eq!(status_in_flood(&mut rig, write), 429);
+        rig.run(lull_millis);
+        let end = rig.world.now() + Duration::from_secs(2);
+        flood_until(&mut rig, "key", end);
+        assert_eq!(status_in_flood(&mut rig, write), status);
+    }
+}
+
 /// Each write of the flood is served at another gateway once it is refused here, and is sent again ten seconds later.
 #[test]
 fn a_flood_of_late_copies_does_not_go_before_a_client_that_keeps_trying() {
