@@ -61,4 +61,4 @@ The tests are `an_equal_query_with_no_token_or_key_leaves…` and `a_visitors_qu
 Nearly all were writes during the replays. Those cores ran 260 replays a second with few refusals, and 160 to 290 during the flood, when the checker and about 1,700 refusals a second shared them. With 2,100 clients waiting, the mean wait is then 10 s in any order.
 A client that backs off for a tenth of its wait and goes round three gateways adds the rest.
 
-What would help is to make a replay cheap. It runs its function again, on nine executors here, before its ledger tells it of the receipt. An executor could ask first when a key is old. That changes the path of every commit, and was not built.
+What would help is to make a replay cheap. It runs its function again, on nine executors here, before its ledger tells it of the receipt. An executor could ask first when a key is old. That has since been [built](replays-ran-again.md), and it showed that [a lull erased all seniority](lull-erased-seniority.md).

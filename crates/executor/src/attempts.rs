@@ -35,7 +35,8 @@ pub fn of_run(
     );
     // An earlier attempt's outcome stands even so.
     let is_undecided = writes.iter().any(old_tokens::is_undecided);
-    let purpose = match retired.is_some() || is_undecided || job.run.terms.lack_of_index.is_some() {
+    let has_not_run = retired.is_some() || job.run.terms.asks_first;
+    let purpose = match has_not_run || is_undecided || job.run.terms.lack_of_index.is_some() {
         true => Purpose::Ask,
         false => Purpose::Commit(commit(job, &outcome, writes, programs)),
     };

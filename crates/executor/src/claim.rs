@@ -232,7 +232,7 @@ fn app_guard(app: &str, guard: u128) -> u128 {
     hash(&[app.as_bytes(), &guard.to_le_bytes()])
 }
 
-fn uuid_v7_time(key: &str) -> Option<Time> {
+pub fn uuid_v7_time(key: &str) -> Option<Time> {
     let shaped = |(at, byte): (usize, u8)| match at {
         8 | 13 | 18 | 23 => byte == b'-',
         14 => byte == b'7',

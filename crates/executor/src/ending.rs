@@ -14,8 +14,8 @@ pub enum Ending {
     Finished(JobId, Outcome, Vec<Write>),
     /// Its calls are to be dropped, and it ends as if the first had had this outcome and no writes.
     Failed(JobId, Outcome),
-    /// Its function is no longer deployed, so it can only ask for an earlier attempt's outcome.
-    Retired(JobId),
+    /// It asks for an earlier attempt's outcome, as its function is no longer deployed or it is likely a [replay](crate::replays).
+    Asks(JobId),
     /// It has no outcome. Its sender may try it elsewhere.
     Refused(JobId, Refusal),
     /// It has waited in vain for storage, so this machine may be [cut off](crate::cut_off).

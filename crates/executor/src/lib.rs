@@ -10,6 +10,7 @@
 //!    Guarded callees take [`turns`], and guarded requests wait in [`guard_queues`].
 //! 3. A mutation's outcome and writes become an attempt ([`attempts`]). [`commit`] sends that to the ledger that its key
 //!    picks ([`claim`], [`route_claim`]), and [`verdicts`] says what follows from the answer.
+//!    In a flood of [`replays`], a request asks for its receipt before step 2.
 //!
 //! Those parts share the state in [`work`]: each [`job`] has one [`run`] at a time, which has many a [`call`]. The state imports no part.
 //!
@@ -57,6 +58,7 @@ pub mod owner;
 mod programs;
 mod references;
 mod remote;
+mod replays;
 mod rerunning;
 mod reruns;
 mod restarts;

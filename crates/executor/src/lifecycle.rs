@@ -95,7 +95,7 @@ impl Executor {
             }
         }
         self.admission.choose_view(id, &directory, now, link, work, io)?;
-        admission::start(id, manifest, now, &runner.remote, &mut self.admission.crowding, work)
+        admission::start(id, manifest, now, &runner.remote, &mut self.admission, work)
     }
 
     /// Starts the requests whose turns have come.
@@ -138,7 +138,7 @@ impl Executor {
         match ending {
             Ending::Finished(id, outcome, writes) => self.finish_job(id, outcome, writes, io),
             Ending::Failed(id, outcome) => self.fail_run(id, outcome, io),
-            Ending::Retired(id) => self.commit(id, Outcome::Returned("null".into()), Vec::new(), io),
+            Ending::Asks(id) => self.commit(id, Outcome::Returned("null".into()), Vec::new(), io),
             Ending::Refused(id, refusal) => self.refuse(id, refusal, io),
             Ending::NoStorage(id) => {
                 if self.work.jobs.get(&id).is_some_and(|job| !job.is_request()) {
@@ -353,6 +353,10 @@ impl Executor {
         };
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
         match next {
+            Next::Refuse(_) | Next::RefuseIfNew(_) if job.run.terms.asks_first => {
+                self.admission.replays.note(job, false);
+                self.restart(id, Cause::NoReceipt, &View::default(), io);
+            }
             Next::Wait => {}
             Next::Submit => self.submit(id, io),
             Next::Replace(attempt) => self.replace_attempt(id, attempt, io),
@@ -419,6 +423,7 @@ impl Executor {
         io: &mut dyn Io,
     ) {
         let Some(job) = self.work.jobs.get_mut(&id) else { return };
+        self.admission.replays.note(job, !is_own);
         if let Some(guard) = job.destination(&outcome) {
             job.follow_move(guard, &outcome);
             job.moves.give_way(is_own, io.now());

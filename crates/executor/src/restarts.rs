@@ -24,6 +24,8 @@ pub enum Cause {
     LostRace,
     /// A saved outcome has sent it to another [guard](crate::guards).
     Moved,
+    /// It has only [asked for its receipt](crate::replays), and has been given none.
+    NoReceipt,
     /// It has an outcome already, and so need not wait for its turn.
     HasReceipt,
 }
@@ -44,6 +46,10 @@ impl Restarts {
         let count = &mut self.counts[cause as usize];
         (*count, self.last) = (count.saturating_add(1), Some(cause));
         cause != Cause::LostSnapshot || *count <= MAX_LOST_SNAPSHOTS
+    }
+
+    pub fn is_first_run(&self) -> bool {
+        self.last.is_none()
     }
 
     /// Whether the present run follows one that was behind its keys' dates.

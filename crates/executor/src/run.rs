@@ -93,6 +93,8 @@ pub struct Terms {
     pub fence_of_sweeps: Option<Time>,
     /// Present if it has failed for want of an index. That is its answer, unless its key has a receipt.
     pub lack_of_index: Option<Refusal>,
+    /// Whether it has yet to run, and [asks for its receipt](crate::replays) first.
+    pub asks_first: bool,
     /// Why its move to another guard was not saved. That stands unless its key has a receipt there.
     pub refusal_of_move: Option<Refusal>,
 }

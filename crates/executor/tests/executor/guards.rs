@@ -40,14 +40,8 @@ pub fn with_key(key: &str, function: &str, arguments: &str, io: &mut Outbox) -> 
     with_salt((key, None), function, arguments, io)
 }
 
-pub fn with_salt(
-    (key, salt): (&str, Option<Salt>),
-    function: &str,
-    arguments: &str,
-    io: &mut Outbox,
-) -> Executor {
-    let mut executor = start(APP, Limits::default(), io);
-    let request = Request {
+pub fn mutation((key, salt): (&str, Option<Salt>), function: &str, arguments: &str) -> Request {
+    Request {
         key: Some(IdempotencyKey::Client {
             key: key.into(),
             sent: Time::ZERO,
@@ -58,8 +52,17 @@ pub fn with_salt(
         arguments: arguments.into(),
         caller: Caller { user: None, is_end_user: true },
         ..query(1, function)
-    };
-    executor.receive(CALLER, Invoke::Request(request).into(), io);
+    }
+}
+
+pub fn with_salt(
+    (key, salt): (&str, Option<Salt>),
+    function: &str,
+    arguments: &str,
+    io: &mut Outbox,
+) -> Executor {
+    let mut executor = start(APP, Limits::default(), io);
+    executor.receive(CALLER, Invoke::Request(mutation((key, salt), function, arguments)).into(), io);
     executor.poll(io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);

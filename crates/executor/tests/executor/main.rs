@@ -15,6 +15,7 @@ mod overlays;
 mod receipts;
 mod references;
 mod refusals;
+mod replays;
 mod restarts;
 mod results;
 mod rig;

@@ -18,13 +18,13 @@ use hence_wire::{Machine, Peer};
 use crate::guards::{judge, with_call, with_key, with_salt};
 use crate::rig::{Outbox, address};
 
-const DATED: &str = "01901234-abcd-7000-8000-000000000000";
+pub const DATED: &str = "01901234-abcd-7000-8000-000000000000";
 
-fn earlier(outcome: Outcome) -> Verdict {
+pub fn earlier(outcome: Outcome) -> Verdict {
     Verdict::Earlier { outcome, token: View::default(), barrier: None }
 }
 
-fn saved() -> Verdict {
+pub fn saved() -> Verdict {
     Verdict::Saved(Stamp::new(Time(9), 0))
 }
 
