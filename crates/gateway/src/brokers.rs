@@ -1,7 +1,8 @@
 //! Which broker a gateway asks for its lease: see [`hence_wire::message::brokerage`].
 //!
 //! It keeps to one of three, each in another zone if it can, and turns to the next after a third of a lease with no renewal. Every broker
-//! that it has lately asked waits for its floor, so it tells them all. Safety rests on nothing here.
+//! that it has lately asked waits for its floor, as do the controllers if it has asked those. So it tells them all, and has its
+//! present broker tell them too, since it has left each for a link that failed. Safety rests on nothing here.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,6 +31,8 @@ pub struct Brokers {
     length: LeaseLength,
     /// Until when each counts this gateway among its clients.
     asked: BTreeMap<Address, Moment>,
+    /// The same of the controllers that it has asked itself.
+    asked_directly: BTreeMap<Address, Moment>,
     next_ask: Moment,
     next_warming: Moment,
     /// When a broker last renewed the lease, or else when it began to ask them.
@@ -86,6 +89,17 @@ impl Brokers {
         }
     }
 
+    /// Notes that a broker counts it for a lease of this `length`. If the request was held up, that is from long after it was sent.
+    pub fn note_count(&mut self, broker: Address, length: Duration, now: Moment) {
+        let until = self.asked.entry(broker).or_default();
+        *until = (*until).max(now + outlasting(length) + self.period);
+    }
+
+    /// The same of a controller.
+    pub fn note_direct_count(&mut self, controller: Address, length: Duration, now: Moment) {
+        self.asked_directly.insert(controller, now + outlasting(length));
+    }
+
     /// Takes the time that a renewal has taken, apart from its wait for the controllers.
     pub fn note_transit(&mut self, took: Duration, now: Moment) {
         if took > self.period {
@@ -134,11 +148,17 @@ impl Brokers {
         }
         self.next_ask = now + self.period * 3 / 2;
         self.asked.retain(|_, until| now < *until);
+        self.asked_directly.retain(|_, until| now < *until);
         let chosen = self.choice(0).filter(|_| is_wanted);
         if let Some(broker) = chosen {
-            let until = self.asked.entry(broker).or_default();
-            *until = (*until).max(now + outlasting(length) + self.period);
-            io.send(Peer::At(broker), Brokerage::Ask { standing, asked: now, length: Since(length) }.into());
+            self.note_count(broker, length, now);
+            // A relay only refers it to a broker, and counts nobody.
+            let former = self.asked.keys().filter(|&it| *it != broker && !self.choices.contains(it));
+            let lenders = Since(former.chain(self.asked_directly.keys()).copied().collect());
+            io.send(
+                Peer::At(broker),
+                Brokerage::Ask { standing, asked: now, length: Since(length), lenders }.into(),
+            );
         }
         let standby = self.choice(1).filter(|_| is_wanted && now >= self.next_warming);
         if standby.is_some() {

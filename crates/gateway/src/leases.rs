@@ -186,19 +186,26 @@ impl Leases {
     }
 
     /// Takes the grants that a broker has passed on.
-    pub fn brokered(&mut self, grants: Vec<(Address, Grant)>, now: Moment, wall: Time) {
+    pub fn brokered(&mut self, broker: Address, grants: Vec<(Address, Grant)>, now: Moment, wall: Time) {
         let since = self.since;
-        if let Some((_, grant)) = grants.first() {
+        if let Some((_, grant)) = grants.first().filter(|_| !self.is_given_back) {
+            self.brokers.note_count(broker, grant.length, now);
             self.brokers.note_transit(now.since(grant.asked).saturating_sub(grant.at_broker), now);
         }
-        grants.into_iter().for_each(|(controller, grant)| self.grant(controller, grant, now, wall));
+        grants.into_iter().for_each(|(controller, grant)| self.take_grant(controller, grant, now, wall));
         if self.since > since {
             self.brokers.note_renewal(self.since, now);
         }
         self.brokers.ask_now();
     }
 
+    /// Takes a grant that a controller has sent itself.
     pub fn grant(&mut self, from: Address, grant: Grant, now: Moment, wall: Time) {
+        self.brokers.note_direct_count(from, grant.length, now);
+        self.take_grant(from, grant, now, wall);
+    }
+
+    fn take_grant(&mut self, from: Address, grant: Grant, now: Moment, wall: Time) {
         let Grant {
             council,
             term,

@@ -18,6 +18,9 @@
 //!
 //! A gateway says how long a lease it needs. The broker asks for the longest of those, and cuts each gateway's grants down to its own.
 //!
+//! A gateway leaves a broker because its link to that one is stuck, so its reports would not get there either. Its new broker therefore
+//! **passes its word on** to whoever may still count it. That is safe however late it comes, as a gateway's floor and map only rise.
+//!
 //! A broker that restarts is a new holder, and the controllers wait for the old one's lease to run out.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -29,6 +32,7 @@ use hence_wire::leasing::{Leasing, outlasting};
 use hence_wire::level::Since;
 use hence_wire::message::brokerage::{Brokerage, Clientele, Standing, Terms};
 use hence_wire::message::control::{Control, Grant, Renewal};
+use hence_wire::message::floors::{FloorReport, Floors};
 use hence_wire::{Address, Io, Machine, Message, Moment, Peer};
 
 /// Once most controllers have answered, the rest have this long. Any of them may have cleared more.
@@ -102,6 +106,8 @@ struct Book {
     clients: BTreeMap<u64, Client>,
     /// Those that have come since the last cycle began.
     requests: Requests,
+    /// What those have said, by the lender that is to hear it and then by holder.
+    to_pass_on: BTreeMap<Address, BTreeMap<u64, Standing>>,
     cycles: VecDeque<Cycle>,
     next_cycle: Moment,
     /// The highest that any controller has granted, or that it has reported.
@@ -124,7 +130,10 @@ impl Book {
 
     fn receive(&mut self, from: Peer, message: Brokerage, terms: &Terms, now: Moment) {
         match message {
-            Brokerage::Ask { standing, asked, length } => {
+            Brokerage::Ask { standing, asked, length, lenders: Since(lenders) } => {
+                for lender in lenders {
+                    self.to_pass_on.entry(lender).or_default().insert(standing.holder, standing);
+                }
                 let new = Client {
                     floor: self.floor,
                     map: self.reported_map,
@@ -193,10 +202,25 @@ impl Book {
             if self.clients.is_empty() {
                 self.retire(terms, io);
             } else {
+                self.tell_lenders(terms, io);
                 self.begin_cycle(terms, io);
             }
         }
         self.cycles.iter().map(|cycle| cycle.due).fold(self.next_cycle, Moment::min)
+    }
+
+    /// What is for a controller leaves in the same packet as the renewal.
+    fn tell_lenders(&mut self, terms: &Terms, io: &mut dyn Io) {
+        for (lender, standings) in std::mem::take(&mut self.to_pass_on) {
+            let (to, standings) = (Peer::At(lender), standings.into_values());
+            if terms.controllers.contains(&lender) {
+                let reports =
+                    standings.map(|it| FloorReport { holder: it.holder, floor: it.floor, awaited: None });
+                io.send(to, Floors::Reports(reports.collect()).into());
+            } else {
+                standings.for_each(|standing| io.send(to, Brokerage::Report(standing).into()));
+            }
+        }
     }
 
     fn begin_cycle(&mut self, terms: &Terms, io: &mut dyn Io) {

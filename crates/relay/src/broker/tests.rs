@@ -27,7 +27,8 @@ impl Rig {
 
     fn ask_for(&mut self, length: Duration, holder: u64, floor: u64, version: u64) {
         let standing = Standing { holder, floor: Time(floor), map: (0, version), awaited: None };
-        let ask = Brokerage::Ask { standing, asked: self.io.now, length: Since(length) };
+        let ask =
+            Brokerage::Ask { standing, asked: self.io.now, length: Since(length), lenders: Since::default() };
         self.broker.receive(Peer::Caller(holder), ask, &self.terms, self.io.now);
     }
 

@@ -25,8 +25,10 @@ pub enum Brokerage {
         asked: Moment,
         /// See [`Settings::lease_for`].
         length: Since<2, Duration>,
+        /// The other brokers and the controllers that may still count it. The broker passes its `standing` on to them.
+        lenders: Since<2, Vec<Address>>,
     },
-    /// What a gateway tells a broker that it no longer asks, while a lease from that one may be running.
+    /// What a gateway tells a broker that it no longer asks, while a lease from that one may be running. Its present broker does too.
     Report(Standing),
     /// Each controller's grant, for the renewal that the broker sent after that `Ask` had come.
     Grants(Vec<(Address, Grant)>),

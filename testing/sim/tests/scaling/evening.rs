@@ -298,6 +298,30 @@ fn no_lease_lapses_while_the_networks_of_all_brokers_hosts_fall_behind() {
     });
 }
 
+/// On a crowded network some connection is always waiting to send a lost packet again.
+#[test]
+fn barriers_do_not_wait_for_gateways_whose_links_to_their_former_brokers_are_stuck() {
+    with_stack(|| {
+        let mut evening = begin_an_evening(60, [3, 3, 6], Leasing::Brokered, 0.0);
+        let relays = Vec::from_iter(evening.fleet.registry.map().with_role(Role::Relay).map(|(_, at)| at));
+        let stuck = evening.measure("Links to relays' hosts take up to 60 ms, and 3% up to 2 s", |evening| {
+            for _ in 0..40 {
+                let world = &mut evening.fleet.world;
+                for relay in Vec::from_iter(relays.iter().map(|&relay| world.host_of(relay))) {
+                    for guest in &evening.serving {
+                        let millis = if world.random().below(100) < 3 { 2000 } else { 60 };
+                        let delay = Duration::from_millis(millis / 5)..Duration::from_millis(millis);
+                        world.set_delay(relay, guest.host, delay.clone());
+                        world.set_delay(guest.host, relay, delay);
+                    }
+                }
+                evening.run_for(SECOND / 2);
+            }
+        });
+        assert!(stuck.barriers_median <= SECOND, "most barriers wait out a long lease: {stuck:?}");
+    });
+}
+
 /// One lease must outlast two of these stalls, as a grant comes only with the broker's next cycle.
 #[test]
 fn hosts_that_keep_stalling_keep_their_brokered_leases_and_get_short_ones_again_afterwards() {
