@@ -13,9 +13,13 @@ Found by an independent test of packages.
 | Guard as the package returns, like its own objects | zod makes the counter and runs it within one `parse` |
 
 **Fix.** A variable that a call captures notes whether a listed package's callback made it (`engine/callbacks.c`). Such variables, and the objects that they lead to, are guarded once the package has stored them.
+An object of another listed package among those, such as a seeded faker, is judged as if the top level had made it.
 That is looked for as the package returns, and before it first runs any closure of the call's. It holds for the lines with `+callbacks`: zod, ajv, graphql and arktype.
+Such a function may still set its own `errors`, which is how ajv's keywords report.
 Others, such as preact's renderer, keep the app's closures only while they run.
 
-**Tests.** `the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixed`, and four lines of `popular/counters.txt`. Four lines of `popular/uses.txt` have closures that must go on working.
+**Wrong guesses.** The search first stopped at what the package had kept already. But zod keeps its first schema of each kind as it is made, while the callback's variables are still on the stack, so a counter that was declared in the callback itself got through.
+
+**Tests.** `the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixed`, and five lines of `popular/counters.txt`. Five lines of `popular/uses.txt` have closures that must go on working.
 
 **Cost.** Each call of a function makes one more comparison. In an app with a listed package, capturing a variable looks at up to 32 frames. Neither was measured.

@@ -14,30 +14,42 @@ static uint8_t calling_package(JSStackFrame *frame) {
 
 static void note_callbacks_variable(JSRuntime *rt, JSVarRef *variable) {
     JSStackFrame *frame = authored(rt->current_stack_frame);
-    if ((variable->origin.given_to = calling_package(frame)))
-        variable->origin.owner = code_of(frame)->author.package ? INSTANCE : APP;
+    if (!(variable->origin.given_to = calling_package(frame)))
+        return;
+    variable->origin.owner = code_of(frame)->author.package ? INSTANCE : APP;
+    rt->extras.draft.has_callbacks_variables = true;
+}
+
+/* The reviewed package that has made it, or 0. A class makes its instances in its caller's frame. */
+static uint8_t maker_of(JSObject *object) {
+    uint8_t of_class = object->shape->proto ? object->shape->proto->origin.package : 0;
+    return of_class > 1 ? of_class : object->origin.package;
 }
 
 static bool leads_to_callbacks_state(void *parent, void *child) {
     struct Origin holder = ORIGIN(parent), *held = &ORIGIN(child);
-    if (IS_SEALED(child) || held->is_late || held->is_kept || held->is_found || (held->package && held->package != keeping_package))
+    if (IS_SEALED(child) || held->is_late)
         return false;
-    bool is_state;
-    if (JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF) {
-        is_state = held->given_to == keeping_package;
-        /* Any other of the app's is the call's own. */
-        if (!is_state && holder.package != keeping_package)
-            return false;
-    } else if ((is_state = !held->package && holder.is_kept && holder.given_to == keeping_package)) {
-        held->given_to = keeping_package, held->owner = holder.owner;
-    }
-    if (is_state)
-        IS_GUARDED(child) = IS_INSIDE_GUARDED(child) = held->is_kept = true;
-    return held->is_found = true;
+    bool is_variable = JS_GC_TYPE(child) == JS_GC_OBJ_TYPE_VAR_REF;
+    uint8_t maker = is_variable ? holder.package : maker_of(child);
+    /* The package may have kept this while the callback still ran, when its variables could not be seen. */
+    if (maker == keeping_package)
+        return is_first_sight(child);
+    if (IS_GUARDED(child))
+        return false;
+    bool is_within_state = !IS_SEALED(parent) && IS_GUARDED(parent) && holder.given_to == keeping_package;
+    /* Any other variable of the app's is the call's own. */
+    bool is_state = is_variable && !maker ? held->given_to == keeping_package : is_within_state;
+    if (!is_state)
+        return !is_variable && !maker && is_first_sight(child);
+    /* What another reviewed package has made is judged as if the top level had asked for it. */
+    held->owner = maker ? INSTANCE : is_variable ? held->owner : holder.owner;
+    held->package = maker, held->given_to = keeping_package, held->is_kept = !maker;
+    return IS_GUARDED(child) = IS_INSIDE_GUARDED(child) = true;
 }
 
 static void guard_callbacks_state(JSContext *ctx, struct Keeping *keeping) {
-    if (!(keeping_package = keeping->callbacks_package))
+    if (!ctx->rt->extras.draft.has_callbacks_variables || !(keeping_package = keeping->callbacks_package))
         return;
     DynBuf found;
     js_dbuf_init(ctx, &found);

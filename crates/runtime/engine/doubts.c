@@ -47,10 +47,12 @@ static void describe_properties(JSContext *ctx, JSObject *object, struct State *
     put_value(state, js_bool(object->extensible));
     /* Every search sets its pattern's first property, `lastIndex`. A package's may stop anywhere. */
     int first = object->class_id == JS_CLASS_REGEXP && object->origin.owner <= INSTANCE;
+    /* A check that a callback has made gives its verdict in its own `errors`, as ajv asks. */
+    bool is_check = object->origin.is_kept && object->origin.given_to && js_class_has_bytecode(object->class_id);
     for (int index = first; index < object->shape->prop_count; index++) {
         JSShapeProperty *key = &get_shape_prop(object->shape)[index];
         JSProperty *slot = &object->prop[index];
-        if (key->atom == JS_ATOM_NULL)
+        if (key->atom == JS_ATOM_NULL || (is_check && key->atom == JS_ATOM_errors))
             continue;
         put_value(state, __JS_AtomIsTaggedInt(key->atom) ? js_int32(key->atom) : JS_MKPTR(JS_TAG_SYMBOL, ctx->rt->atom_array[key->atom]));
         put_value(state, js_int32(key->flags));

@@ -285,12 +285,12 @@ fn what_a_reviewed_package_makes_in_a_call_and_keeps_is_fixed_for_other_code() {
 
 #[test]
 fn the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixed() {
-    let package = "let last; export const hold = (it) => { last = it; return it() },
+    let package = "let last; export const hold = (it) => { last = it; return it() }, wrap = (it) => last = () => it(),
         lazy = (make) => { const it = {}; return { get: () => it.made ??= make(), run() { return this.get().next() } } }";
     let call = |state: &str, body| {
         let file = "node_modules/zod/a.js";
         let top_level = format!(
-            "import {{ hold, lazy }} from '{file}'; const make = () => {{ {state} }}, it = lazy(() => ({{ next: make() }}))"
+            "import {{ hold, lazy, wrap }} from '{file}'; const make = () => {{ {state} }}, it = lazy(() => ({{ next: make() }}))"
         );
         answer(file, package, &top_level, body)
     };
@@ -298,6 +298,7 @@ fn the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixe
         "let n = 0; return () => ++n",
         "const it = { inner: [] }; return () => it.inner.push(1)",
         "const all = new Set(); return () => all.add({}).size",
+        "const next = () => ++next.n; next.n = 0; return next",
         "const table = new Uint8Array(1); return () => ++table[0]",
         "const all = [1, 2].values(); return () => all.next().value",
     ] {
@@ -310,9 +311,37 @@ fn the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixe
             "{state}"
         );
     }
+    let early = "let n = 0; return wrap(() => ++n)";
+    assert_refused(&call(early, "it.run()"), early);
+    assert_eq!(call("const check = () => check.errors = [1]; return check", "return it.run()"), "[1]");
     let state =
         "const least = [1]; return () => { let sum = 0; least.forEach((it) => sum += it); return { sum } }";
     assert_eq!(call(state, "it.run(); return ++it.run().sum"), "2");
+}
+
+#[test]
+fn another_packages_object_in_such_a_closure_is_judged_as_at_the_top_level() {
+    let lazy = "let made; export const once = (make) => (made ??= make())()";
+    let other =
+        "export class Counter { n = 0; next() { return ++this.n } } export const make = (n) => () => ++n";
+    for (file, is_refused) in
+        [("node_modules/moment/a.js", true), ("node_modules/tailwind-merge/a.js", false)]
+    {
+        for state in
+            ["const it = new Counter(); return () => it.next()", "const it = make(0); return () => it()"]
+        {
+            let set_up = format!(
+                "import {{ once }} from 'node_modules/zod/a.js'; import {{ Counter, make }} from '{file}'"
+            );
+            let files = [("node_modules/zod/a.js", lazy), (file, other)];
+            for answer in early_and_late(&files, &set_up, &format!("once(() => {{ {state} }})")) {
+                assert!(
+                    if is_refused { answer.contains("which is fixed") } else { answer == "1" },
+                    "{state}: {answer}"
+                );
+            }
+        }
+    }
 }
 
 #[test]

@@ -34,6 +34,7 @@ pub struct Draft {
     room: u32,
     doubts: [*mut c_void; 2],
     is_loading: bool,
+    has_callbacks_variables: bool,
     last_match: LastMatch,
     context: *mut sys::JSContext,
 }
@@ -110,6 +111,7 @@ impl Vm {
             room: 0,
             doubts: [ptr::null_mut(); 2],
             is_loading: false,
+            has_callbacks_variables: false,
             last_match,
             context: self.context,
         }
