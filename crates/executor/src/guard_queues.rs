@@ -89,10 +89,12 @@ impl Queue {
         self.waiting.is_empty() && self.running.is_none() && self.links.is_empty()
     }
 
-    fn may_run(&self, token: &View) -> bool {
+    /// One that [catches up](crate::restarts::Restarts::catches_up) needs a snapshot that has all the others' records.
+    fn may_run(&self, job: &Job) -> bool {
         let has_room = self.links.len() < MAX_UNSAVED
             && self.links.iter().map(|link| link.bytes).sum::<usize>() < MAX_UNSAVED_BYTES;
-        self.links.is_empty() || (!self.is_broken && has_room && token.ceiling() <= self.view.ceiling())
+        let may_follow = job.scope.view.ceiling() <= self.view.ceiling() && !job.restarts.catches_up();
+        self.links.is_empty() || (!self.is_broken && has_room && may_follow)
     }
 }
 
@@ -192,15 +194,20 @@ impl GuardQueues {
     pub fn pass_turn(&mut self, guard: u128, work: &mut Work, now: Moment) -> Option<JobId> {
         let queue = self.by_guard.get_mut(&guard).filter(|queue| queue.running.is_none())?;
         let (_, &id) = queue.waiting.first_key_value()?;
-        let job = work.jobs.get_mut(&id).filter(|job| {
-            !matches!(job.place.standing, Standing::Rehearsing { .. }) && queue.may_run(&job.scope.view)
-        })?;
+        let job = work
+            .jobs
+            .get_mut(&id)
+            .filter(|job| !matches!(job.place.standing, Standing::Rehearsing { .. }) && queue.may_run(job))?;
         queue.waiting.pop_first();
         queue.running = Some(id);
         queue.is_broken = false;
         job.since = now;
         job.scope.view.unite(&queue.view);
         job.session_time = job.session_time.max(queue.time);
+        // Rule 921: those that have had the turn meanwhile have moved its time on, and it will not be checked again.
+        if job.restarts.catches_up() {
+            job.scope.view.raise(job.scope.view.ceiling().max(job.session_time));
+        }
         job.scope.unsaved = queue.links.iter().map(|link| link.record.clone()).collect();
         job.place.follows = queue.links.back().map_or(0, |link| link.run);
         job.place.is_chained = job.place.is_home || !queue.links.is_empty();

@@ -1,0 +1,14 @@
+# A guarded call found a key empty that had never expired
+
+Found by an independent check of clients' records.
+
+**How it showed.** A lease was renewed before each of its dates, and a guarded call still read it as empty. That took another call with the same guard just behind it. With a tick of 500 ms, 37 of 58 aimed calls did so. With the default tick none of about 400 did.
+
+**Cause.** A run that finds a key expired above its snapshot runs again, at a time that its snapshot has reached (rule 921), and is not checked again. But the other call took the guard's turn meanwhile,
+and the second run then took that call's time from the queue. So its time was above its snapshot once more, and it missed the renewals in between.
+
+**Fix.** Such a run waits until the queue's earlier attempts are judged, and raises its snapshot to the queue's time. To check it again instead could have starved it under a busy guard.
+
+**Test.** `rule_921_a_request_that_catches_up_behind_another_of_its_guard…`.
+
+**Cost.** Those behind it wait for one commit, and for the frontier to pass that.
