@@ -10,7 +10,7 @@ use hence_lattice::{Family, Kind, Op};
 use hence_runtime::Limits;
 use hence_wire::flow::Resource;
 use hence_wire::message::append::{Append, Verdict};
-use hence_wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request};
+use hence_wire::message::invoke::{IdempotencyKey, Invoke, Outcome, Refusal, Request, Returned};
 use hence_wire::message::miss::Miss;
 use hence_wire::message::watch::Directory;
 use hence_wire::{Machine, Peer};
@@ -35,6 +35,7 @@ const APP: &str = "import { mutation, query, register } from 'hence';
     export const wreck = query(() => new Array(2 ** 32 - 1).join(''));
     export const pause = query((ctx) => ctx.call(quick, {}, { affinity: 'a' }));
     export const spin = query(() => { for (;;); });
+    export const rounds = query(async (ctx) => (await ctx.call(quick, {}, { affinity: 'a' }), ctx.call(spin)));
     export const quick = query(() => 1);
     export const hoard = query(async (ctx) => {
       const held = new Uint8Array(6 << 20);
@@ -89,6 +90,28 @@ fn slow_callees_go_back_to_their_callers_once_a_queue_stands_in_the_slow_lane() 
         io.sent.drain(..).filter(is_refusal).count()
     };
     assert_eq!([refusals_among(0..12), refusals_among(12..24)], [0, 12]);
+}
+
+#[test]
+fn a_slow_callee_sends_back_neither_its_own_request_nor_a_call_that_has_done_much() {
+    for (is_request, cpu_millis, is_refused) in [(false, 1, true), (false, 1000, false), (true, 1, false)] {
+        let io = &mut Outbox::default();
+        let limits = Limits { slice: Some(Duration::from_millis(2)), ..Limits::default() };
+        let mut executor = start(APP, limits, io);
+        (0..12).for_each(|id| call(&mut executor, id, "spin", io));
+        assert_eq!(flood(&mut executor, "spin", 0, io), []);
+        io.now = io.now + Duration::from_millis(600);
+        let send = if is_request { request } else { call };
+        send(&mut executor, 12, "rounds", io);
+        (0..5).for_each(|_| _ = executor.poll(io));
+        let Some((callee, Invoke::Call(first))) = io.sent.pop() else { panic!("it has made no call") };
+        let mut returned = Returned { writes: Vec::new(), ..crate::callees::wrote(0) };
+        returned.stats.cpu = Duration::from_millis(cpu_millis);
+        executor.receive(callee, Invoke::Return { id: first.id, returned: Ok(returned) }.into(), io);
+        (0..50).for_each(|_| _ = executor.poll(io));
+        let (_, last) = io.sent.iter().rfind(|(_, it)| !matches!(it, Invoke::Progress { .. })).unwrap();
+        assert_eq!(!matches!(last, Invoke::Call(_)), is_refused, "{last:?}");
+    }
 }
 
 #[test]
