@@ -26,6 +26,8 @@ A watch that shows a result stays until the client gives up and tells all its wa
 
 On a local cluster with a limit of 3 s on a request, the other watch went on 5 s after the stuck one was begun, and then showed each write at once.
 
-**Tests.** `a_batch_that_runs_out_of_time_says_which_of_its_queries_did`, and in `sdk/test/watch.test.mjs` the two whose query runs out of time.
+An independent test then found that a query which was being tried alone could meet a restore's `bad_token` first. That ended the session with nobody told, and the other watches went back in silence. Such a try now has a copy of the session.
+
+**Tests.** `a_batch_that_runs_out_of_time_says_which_of_its_queries_did`, and in `sdk/test/watch.test.mjs` the two whose query runs out of time and the one that is tried alone.
 
 **Cost.** A first result that takes over 8 s comes later, as its query is run alone before it rejoins. A watch's request allows a silent gateway an eighth longer, so that the 504 can arrive. A client of plain HTTP must leave such a query out by itself.

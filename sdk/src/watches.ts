@@ -1,6 +1,6 @@
 import { onNetworkChange } from "./connections.js";
 import { HenceError, report } from "./error.js";
-import type { Session } from "./session.js";
+import { Session } from "./session.js";
 import { Starvation } from "./starvation.js";
 import { Stragglers } from "./stragglers.js";
 import { atMost, sleep, unlessAborted } from "./time.js";
@@ -58,7 +58,11 @@ export type Outcome = null | {
 export type OnTimedOut = (places: number[]) => string;
 
 /** Sends a batch to a gateway, and tries others until it gives up. There are no outcomes if none has changed. */
-export type Ask = (body: string, waitMs: number, signal: AbortSignal, onTimedOut: OnTimedOut) => Promise<Outcome[] | undefined>;
+export type Ask = (
+  body: string,
+  waitMs: number,
+  options: { signal: AbortSignal; onTimedOut: OnTimedOut; session?: Session },
+) => Promise<Outcome[] | undefined>;
 
 /** A request for the watches' outcomes, until they have been told of its answer. */
 interface Request {
@@ -240,7 +244,9 @@ export class Watches {
   async #tryAlone(watch: Watch, signal: AbortSignal): Promise<boolean> {
     let hasTimedOut = false;
     const body = bodyOf([watch]);
-    return this.#ask(body, 0, signal, () => ((hasTimedOut = true), body)).then(() => false, () => hasTimedOut);
+    // Nobody is told how this ends, so it must not be what ends the session. The batch will meet the same refusal.
+    const session = new Session(this.#session.toString());
+    return this.#ask(body, 0, { signal, session, onTimedOut: () => ((hasTimedOut = true), body) }).then(() => false, () => hasTimedOut);
   }
 
   /** `batch` has those of the `watches` whose queries are run. */
@@ -253,7 +259,7 @@ export class Watches {
       return bodyOf(batch);
     };
     const [joins, began] = [this.#session.joins, performance.now()];
-    const outcomes = await this.#ask(bodyOf(batch), request.waits ? WAIT_MS : 0, request.signal, onTimedOut);
+    const outcomes = await this.#ask(bodyOf(batch), request.waits ? WAIT_MS : 0, { signal: request.signal, onTimedOut });
     request.signal.throwIfAborted();
     if (request.waits && !outcomes) return;
     if (!request.waits) this.#starvation.answeredIn(performance.now() - began);

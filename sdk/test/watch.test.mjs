@@ -356,3 +356,26 @@ test("a watch whose query comes to run out of time has an error while the others
   await until(3, 3);
   assert.deepEqual(torn, []);
 });
+
+test("a watch that is tried alone does not keep the others from hearing that the session has ended", async (t) => {
+  const trials = channel();
+  const serve = (batch) => {
+    const { queries, wait, session, response, answer } = batch, names = queries.map((query) => query.function);
+    if (isRestored && session) problem(response, 400, "bad_token");
+    else if (isRestored) answer("new", ...queries.map(() => ({ digest: "0", result: 0 })));
+    else if (`${names}` === "report") trials.put(batch);
+    else if (names.includes("report")) response.writeHead(504).end(JSON.stringify({ code: "timed_out", queries: [1] }));
+    else if (wait === "0") answer("old", { digest: "1", result: 1 });
+    else waits.put();
+  };
+  let isRestored = false;
+  const waits = channel(), hence = client([await watched(t, { put: serve })], { patienceMs: 600_000, giveUpAfterMs: 600_000 });
+  const post = watch(t, hence, "post");
+  assert.equal(await post.next(), 1);
+  await waits.next();
+  watch(t, hence, "report");
+  const [trial] = await Promise.all([trials.next(), waits.next()]);
+  isRestored = true;
+  serve(trial);
+  assert.deepEqual([await post.next(), await post.next()], ["bad_token", 0]);
+});
