@@ -218,6 +218,11 @@ pub fn check_caller(access: Access, is_end_user: bool, has_user: bool) -> Result
     }
 }
 
+/// Whether a request that was let in under one `access` lacks what the other needs: a checked caller, or the credential as it was sent.
+pub fn checks_otherwise(was: Access, is: Access) -> bool {
+    (was == Access::Unchecked) != (is == Access::Unchecked)
+}
+
 /// Whether a bearer that has passed is an [internal key](internal_key).
 pub fn is_internal(bearer: &str) -> bool {
     bearer.starts_with("hi_") && !is_jwt(bearer)

@@ -11,7 +11,7 @@ use hence_wire::message::invoke::{IdempotencyKey, Invoke, Request};
 use hence_wire::{Address, Io, Moment, Peer, route};
 
 use crate::copies::{self, Copies, Fingerprint, Sender};
-use crate::credentials::check_caller;
+use crate::credentials::{check_caller, checks_otherwise};
 use crate::executors::{Executors, Search};
 use crate::lane::Lane;
 use crate::probes::CheckId;
@@ -119,7 +119,14 @@ impl Job {
             None => Problem::Unavailable,
         };
         let is = new.manifest.functions.get(function).ok_or_else(|| refusal(Problem::NoSuchFunction))?;
-        if was.mutation != is.mutation || step.is_some() && was.timer != is.timer {
+        let is_new = |route: &&Text| !old.manifest.functions.contains_key(*route);
+        if new.routes().filter(is_new).any(|other| route::overlap(function, other)) {
+            return Err(Problem::NoSuchRoute);
+        }
+        if was.mutation != is.mutation
+            || step.is_some() && was.timer != is.timer
+            || checks_otherwise(was.access, is.access)
+        {
             return Err(Problem::Unavailable);
         }
         if step.is_none() && was.access != is.access && !self.is_internal {

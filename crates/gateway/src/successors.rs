@@ -1,14 +1,13 @@
-//! Gives a running request, whose route a deploy has taken away, to the route that its path now leads to.
+//! Gives a running request, whose route a deploy may have replaced, to the route that its path now leads to.
 //!
 //! Invariant: none of its attempts has been saved or ever will be, so it goes on as if it had come after the deploy.
 
-use hence_wire::auth::Access;
 use hence_wire::level::Since;
 use hence_wire::message::invoke::IdempotencyKey;
 
 use crate::Problem;
 use crate::call::{Directory, begins_unguarded};
-use crate::credentials::check_caller;
+use crate::credentials::{check_caller, checks_otherwise};
 use crate::pending::Job;
 
 impl Directory {
@@ -23,12 +22,13 @@ impl Directory {
         let old = job.map.as_ref().and_then(|map| map.apps.get(&request.app)).ok_or(Problem::Unavailable)?;
         let new = &self.map.apps[found.app];
         let (was, is) = (&old.manifest.functions[&request.function], &new.manifest.functions[found.function]);
-        // It no longer has the credential as that was sent.
-        let checks_otherwise = (was.access == Access::Unchecked) != (is.access == Access::Unchecked);
         // At level 1 a key may be a hash of the earlier route's arguments, where no retry would look.
         let is_of_level_1 = matches!(request.key, Some(IdempotencyKey::Client { route: Since(None), .. }));
         let is_same_app = *found.app == request.app && old.manifest.namespace == new.manifest.namespace;
-        if !is_same_app || checks_otherwise || is_of_level_1 {
+        if !is_same_app
+            || checks_otherwise(was.access, is.access)
+            || is_of_level_1 && *found.function != request.function
+        {
             return Err(Problem::Unavailable);
         }
         if !job.is_internal {

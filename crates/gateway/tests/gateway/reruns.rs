@@ -142,10 +142,19 @@ fn a_request_that_no_route_now_takes_is_answered_as_a_later_one_is() {
         (("PUT /a/:x", Access::Key), 405),
         (("POST /a/:y", Access::User), 403),
         (("POST /a/:x", Access::User), 403),
-        // This one would get the credential, which the gateway has not kept.
+        // These would get the credential, which the gateway has not kept.
         (("POST /a/:y", Access::Unchecked), 503),
+        (("POST /a/:x", Access::Unchecked), 503),
     ] {
         let rig = overtake(a_request_for_a_route, |app| set_routes(app, &[route]));
         assert_eq!((rig.calls[0].status, rig.seen(0).len()), (Some(status), 1), "{route:?}");
+    }
+}
+
+#[test]
+fn a_request_runs_again_as_a_new_route_only_if_that_fits_it_better() {
+    for (new, expected) in [("POST /a/1", "POST /a/1"), ("POST /*all", "POST /a/:x")] {
+        let routes = [("POST /a/:x", Access::Key), (new, Access::Key)];
+        assert_eq!(rerun(a_request_for_a_route, |app| set_routes(app, &routes)).unwrap().function, expected);
     }
 }
