@@ -8,6 +8,8 @@
 
 **The fix.** It takes 2,000, unfolds lines, and skips a header that it cannot read.
 
+A response that is broken in its status line or its framing, such as by two lengths that differ, or that has a NUL in a header, still counts as none. Its request is sent again under the same key.
+
 **Test.** `a_status_counts_whatever_headers_it_has`.
 
 **Cost.** Room for those headers is allocated as each response is parsed.

@@ -27,7 +27,9 @@ A watch that shows a result stays until the client gives up and tells all its wa
 On a local cluster with a limit of 3 s on a request, the other watch went on 5 s after the stuck one was begun, and then showed each write at once.
 
 An independent test then found that a query which was being tried alone could meet a restore's `bad_token` first. That ended the session with nobody told, and the other watches went back in silence. Such a try now has a copy of the session.
+It also found that four new watches of about 4 s each took 65 s in place of 25, as they left and rejoined one by one. So while no watch has a result, they get a third try together.
+And a slow query ahead of the stuck one made the 504 miss the client's deadline, so the others stood still for 42 s. The deadline now allows for that query, and a silence counts as a try.
 
 **Tests.** `a_batch_that_runs_out_of_time_says_which_of_its_queries_did`, and in `sdk/test/watch.test.mjs` the two whose query runs out of time and the one that is tried alone.
 
-**Cost.** A first result that takes over 8 s comes later, as its query is run alone before it rejoins. A watch's request allows a silent gateway an eighth longer, so that the 504 can arrive. A client of plain HTTP must leave such a query out by itself.
+**Cost.** Beside watches that have results, a first result that takes over 8 s comes later, as its query is run alone before it rejoins. A watch's request allows a silent gateway an eighth longer, so that the 504 can arrive. A client of plain HTTP must leave such a query out by itself.

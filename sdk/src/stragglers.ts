@@ -3,6 +3,8 @@ import type { Outcome, Watch } from "./watches.js";
 
 /** One try can be too short for a query that is only slow, or for a cold cache. */
 const MAX_TIMEOUTS = 2;
+/** While no result is going stale, slow queries do better to stay together. */
+const MAX_TIMEOUTS_WITH_NOTHING_SHOWN = 3;
 const PAUSE_MS = 5000;
 const TIMED_OUT = { digest: "timed_out", error: { status: 504, code: "timed_out", detail: "the query keeps running out of time" } };
 
@@ -43,12 +45,13 @@ export class Stragglers {
     return watch.isOwedOutcome ? TIMED_OUT : undefined;
   }
 
-  /** Takes word that these watches of a `batch` have run out of time, and returns the batch to try next. */
-  timedOut(batch: Watch[], late: Watch[]): Watch[] {
-    for (const watch of late) watch.timeouts = (watch.timeouts ?? 0) + 1;
+  /** Takes word that these watches of a `batch` have run out of time, as so many of its attempts have. Returns the batch to try next. */
+  timedOut(batch: Watch[], late: Watch[], timeouts: number): Watch[] {
+    for (const watch of late) watch.timeouts = Math.max(timeouts, (watch.timeouts ?? 0) + 1);
     // A fault may be to blame, so one that shows a result stays until it has been told of the trouble.
     const showsResult = ({ digest, hasFailed }: Watch) => digest && digest !== TIMED_OUT.digest && !hasFailed;
-    const leaving = late.filter((watch) => watch.timeouts! >= MAX_TIMEOUTS && !showsResult(watch));
+    const most = batch.some(showsResult) ? MAX_TIMEOUTS : MAX_TIMEOUTS_WITH_NOTHING_SHOWN;
+    const leaving = late.filter((watch) => watch.timeouts! >= most && !showsResult(watch));
     if (leaving.length === batch.length) return batch;
     for (const watch of leaving) this.#all.add(watch);
     if (!this.#trial) void this.#run();

@@ -54,8 +54,8 @@ export type Outcome = null | {
   error?: { status: number; code: string; detail: string; data?: unknown };
 };
 
-/** Takes the places in a batch of the queries that have run out of time, and gives the body of the next attempt. */
-export type OnTimedOut = (places: number[]) => string;
+/** Takes the places in a batch of the queries that have run out of time, and how many attempts have. Gives the next one's body. */
+export type OnTimedOut = (places: number[], timeouts: number) => string;
 
 /** Sends a batch to a gateway, and tries others until it gives up. There are no outcomes if none has changed. */
 export type Ask = (
@@ -251,11 +251,11 @@ export class Watches {
 
   /** `batch` has those of the `watches` whose queries are run. */
   async #exchange(watches: Watch[], batch: Watch[], request: Request): Promise<void> {
-    const onTimedOut = (places: number[]) => {
+    const onTimedOut: OnTimedOut = (places, timeouts) => {
       const late = batch.filter((watch, place) => places.includes(place) && this.#all.has(watch));
       // If all have been stopped, others may have been begun. The next batch has those.
       if (!batch.some((watch) => this.#all.has(watch))) this.#turn?.abort();
-      else batch = this.#stragglers.timedOut(batch.filter((watch) => this.#all.has(watch)), late);
+      else batch = this.#stragglers.timedOut(batch.filter((watch) => this.#all.has(watch)), late, timeouts);
       return bodyOf(batch);
     };
     const [joins, began] = [this.#session.joins, performance.now()];

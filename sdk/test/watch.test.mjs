@@ -379,3 +379,14 @@ test("a watch that is tried alone does not keep the others from hearing that the
   serve(trial);
   assert.deepEqual([await post.next(), await post.next()], ["bad_token", 0]);
 });
+
+test("slow watches stay together for a third try while none has a result", async (t) => {
+  const one = await watched(t), hence = client([one], { patienceMs: 600_000, giveUpAfterMs: 600_000 }), sizes = [];
+  ["a", "b"].forEach((name) => watch(t, hence, name));
+  for (let attempt = 0; attempt < 4; attempt++) {
+    const { queries, response } = await one.next();
+    sizes.push(queries.length);
+    response.writeHead(504).end(JSON.stringify({ code: "timed_out", queries: [1] }));
+  }
+  assert.deepEqual(sizes, [2, 2, 2, 1]);
+});
