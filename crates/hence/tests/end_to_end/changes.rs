@@ -214,6 +214,38 @@ fn a_reader_that_goes_on_from_an_imported_export_misses_no_deletion_or_expiry() 
 }
 
 #[test]
+fn an_export_in_parts_lists_no_live_record_as_gone_and_still_carries_deletions() {
+    let (cluster, mut client) = serving();
+    cluster.back_up();
+    client.call("put", json!({ "deleted": 1 })).ok();
+    let seen = drain(&cluster, "app");
+    client.call("remove", json!("deleted")).ok();
+    let live = Value::from_iter((0..40).map(|number| (format!("post{number}"), number)));
+    client.call("put", live.clone()).ok();
+    let (date, backup) = (cluster.wait_until_backed_up(), cluster.backup_folder());
+    let files = Vec::from_iter((0..3).flat_map(|part| {
+        cluster.run(&format!("export app out{part} --from {} --at {date} --part {part}/3", backup.display()));
+        crate::offline_export::files_of_lines(&cluster.scratch.path().join(format!("out{part}")))
+    }));
+    let text = String::from_iter(files.iter().map(|file| std::fs::read_to_string(file).unwrap()));
+    assert!(!text.lines().any(|line| line.contains(r#""gone""#) && line.contains("post")), "{text}");
+
+    // With none of the register's lines, it is still the build that gives the deletion.
+    let of_streams =
+        files.iter().filter(|it| it.file_name().unwrap().to_string_lossy().starts_with("streams"));
+    for (app, files, left) in
+        [("copy", Vec::from_iter(&files), live), ("empty", of_streams.collect(), json!({}))]
+    {
+        cluster.deploy(&cluster.write_app(app, APP));
+        succeeds(cluster.command(&format!("import {app}")).args(files));
+        let stopped = cluster.refuses(&format!("changes {app} out"));
+        let version = stopped.rsplit(' ').next().unwrap().trim_matches(|it: char| !it.is_ascii_digit());
+        cluster.run(&format!("changes {app} out --rewound {version}"));
+        assert_eq!(received(&(seen.clone() + &drain(&cluster, app))), left);
+    }
+}
+
+#[test]
 fn a_stream_and_an_index_cannot_take_each_others_names() {
     let (cluster, _) = serving();
     let deploy = |declared: &str| {

@@ -67,6 +67,12 @@ fn unnamed(app: &App, files: &[PathBuf]) -> Option<BTreeSet<Text>> {
     struct Line {
         /// An export's headers have none.
         family: Option<Text>,
+        /// It lists ids for the stream's next build, so it counts as naming the stream's register.
+        stream: Option<Stream>,
+    }
+    #[derive(Deserialize)]
+    struct Stream {
+        name: Text,
     }
     let _spinner = spinner("Looking for indexed families");
     let mut unnamed = BTreeSet::from_iter(app.manifest.indexes.values().map(|index| index.family.clone()));
@@ -77,11 +83,14 @@ fn unnamed(app: &App, files: &[PathBuf]) -> Option<BTreeSet<Text>> {
             && file.by_ref().take(MAX_LINE_BYTES as u64 + 2).read_line(&mut line).ok()? > 0
         {
             let json = line.trim_start_matches('\u{feff}').trim();
-            if !json.is_empty()
-                && let Some(family) = serde_json::from_str::<Line>(json).ok()?.family
-            {
-                app.manifest.families.get(&family)?;
-                unnamed.remove(&family);
+            if !json.is_empty() {
+                let Line { family, stream } = serde_json::from_str(json).ok()?;
+                if let Some(family) = family {
+                    app.manifest.families.get(&family)?;
+                    unnamed.remove(&family);
+                } else if let Some(index) = stream.and_then(|it| app.manifest.indexes.get(&it.name)) {
+                    unnamed.remove(&index.family);
+                }
             }
             line.clear();
         }

@@ -32,7 +32,7 @@ pub struct Ids {
     /// The export has no value for these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     gone: Vec<Text>,
-    /// It has one for these.
+    /// It has one for these, or another of its parts may.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     kept: Vec<Text>,
     /// The receiver may have other ids above this version.
@@ -86,6 +86,10 @@ pub fn write(app: &App, hidden: &Path, export: &Path, date: u64, part: Option<u3
                 kept.push(id);
             }
         })?;
+        // Another part may have their values, so it is for the import's build to say which are gone.
+        if part.is_some() {
+            kept.extend(std::mem::take(&mut gone));
+        }
         let of = || Ids { name: stream.into(), ..Ids::default() };
         lines.extend(Vec::from_iter(gone).chunks(IDS_A_LINE).map(|ids| Ids { gone: ids.into(), ..of() }));
         lines.extend(kept.chunks(IDS_A_LINE).map(|ids| Ids { kept: ids.into(), ..of() }));
