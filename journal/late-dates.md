@@ -73,6 +73,9 @@ No fixed number is exact: a request may have seen any of the dates, and the answ
 the key's life after each of those changes. Nor can such a request be refused, as neither it nor its ledger knows of the dates that it has missed.
 `lattice/tests/lives.rs` has the expected failure.
 
+A last look for a small fix found none, and built nothing. A request could list the dates that it replaces, but the one that it missed is the one that was merged away, so nothing has it to fall back on.
+Merging into the earlier date would expire keys early, which loses data. Keeping all only until the frontier has passed them does not bound them either, as a record is folded long after its snapshot was taken.
+
 ## The simulation
 
 `check/lives.rs` now holds what a reader would find against eleven promises, and knows nothing of how dates are kept. Which edits survive is asked of the lattice, and `values` shows that every read agrees.

@@ -11,4 +11,11 @@ and the second run then took that call's time from the queue. So its time was ab
 
 **Test.** `rule_921_a_request_that_catches_up_behind_another_of_its_guard…`.
 
-**Cost.** Those behind it wait for one commit, and for the frontier to pass that.
+**Cost.** Those behind it wait for one commit, and for the frontier to pass that. One expiry can send several queued calls to catch up, and each then waits by itself.
+An independent test measured a rate limit with 256 sessions on one value of a guard. The two builds had different profiles, which the last row shows.
+
+| The key's window | Calls a second before | After |
+|---|---|---|
+| 20 ms | 3,540 | 630 |
+| 100 ms | 5,050 | 2,130 |
+| No expiry | 5,930 to 6,260 | 4,340 to 4,600 |
