@@ -110,6 +110,7 @@ Begin with the first two.
 | [fixed-top-level](fixed-top-level.md) | Refusing a change to the top level, and which packages may make one |
 | [outages-that-stay](outages-that-stay.md) | Six outages that take several faults, and why no fix for them is safe or small |
 | [judging-the-top-level](judging-the-top-level.md) | Judging a call by what it changes, and each thing by who made it |
+| [reading-dates-as-node-does](reading-dates-as-node-does.md) | A parser of dates that agreed with Node, and why it was undone |
 | [ids-that-hence-cannot-judge](ids-that-hence-cannot-judge.md) | Why named packages, constants of the top level and the keys of sends are left to the app |
 | [the-webs-globals](the-webs-globals.md) | `crypto`, `URL` and the rest, at no cost to other apps, and how they compare with Node's |
 | [limits-on-functions](limits-on-functions.md) | CPU and memory limits in a shared engine |

@@ -14,11 +14,15 @@ Found by an independent test of packages.
 
 **Fix.** A variable that a call captures notes whether a listed package's callback made it (`engine/callbacks.c`). Such variables, and the objects that they lead to, are guarded once the package has stored them.
 An object of another listed package among those, such as a seeded faker, is judged as if the top level had made it.
-That is looked for as the package returns, and before it first runs any closure of the call's. It holds for the lines with `+callbacks`: zod, ajv, graphql and arktype.
+That is looked for as the package returns, and before it first runs any closure of the call's. It holds for the lines with `+callbacks`: zod, ajv, graphql and i18next.
 Such a function may still set its own `errors`, which is how ajv's keywords report.
 Others, such as preact's renderer, keep the app's closures only while they run.
 
 **Wrong guesses.** The search first stopped at what the package had kept already. But zod keeps its first schema of each kind as it is made, while the callback's variables are still on the stack, so a counter that was declared in the callback itself got through.
+
+An independent test then had a call's own lazy schema refused, as that first schema counted as cached. The list now says that zod only leaves it behind in that variable. arktype had `+callbacks` too, but it keeps every check that a call gives it.
+
+**What is left.** A counter that the callback makes with no captured variable, such as a bound method, is not found. Nor is one in a definition that arktype resolves late. `known_issue_a_bound_counter_that_a_reviewed_package_keeps_repeats` shows that.
 
 **Tests.** `the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixed`, and five lines of `popular/counters.txt`. Five lines of `popular/uses.txt` have closures that must go on working.
 

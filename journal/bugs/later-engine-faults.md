@@ -64,7 +64,7 @@ The rest are about sloppy mode, a function's `caller` and its text, syntax that 
 | `"may 1999 1999"` was a date | A second year of over two digits replaced the first |
 | A callback of `Object.groupBy` or `Map.groupBy` had the global object as `this`, its key was converted twice, and its error left the iterator open | Each was so written |
 
-**A last pass** gave dates [a new parser](dates-read-otherwise-than-in-node.md). A call may now spread 131,072 arguments, which is more than Node takes, and an array that holds itself can be joined.
+**A last pass** tried [a new parser of dates](../reading-dates-as-node-does.md), and undid it. A call may now spread 131,072 arguments, which is more than Node takes, and an array that holds itself can be joined.
 Sorting an array of one element no longer touches it.
 
 Node 20 still passes 112 scripts that the engine fails. Each was looked at, and none has a form that plain code takes:
@@ -76,4 +76,4 @@ Node 20 still passes 112 scripts that the engine fails. Each was looked at, and 
 | 3 | The text of a bound function. Deployed indexes' definitions cover that, so it must stay |
 | 57 | Sloppy mode, a function's `caller`, syntax that only one of the two refuses, buffers that are detached or shrunk in the middle of a method, the order of traps and conversions, and one form of date |
 
-`known_issue_a_sloppy_function_has_no_caller` shows one.
+`known_issue_a_sloppy_function_has_no_caller` and `known_issue_a_date_whose_offset_has_no_minutes_is_read` show two.

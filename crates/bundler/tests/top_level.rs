@@ -200,6 +200,16 @@ fn the_numbers_in_a_packages_names_differ_between_calls_and_agree_between_top_le
     assert!(names.len() == 41 && names.contains("hole_0"), "{names:?}");
 }
 
+/// A literal is made from a template, and may lie where the package has just freed an object of its own.
+#[test]
+fn a_calls_literal_is_never_taken_for_a_reviewed_packages_object() {
+    let package = "let last; exports.hold = (it) => { last = it }; exports.churn = () => Array.from('abcdefgh', () => Object.create(null)).length";
+    let index = "import { query } from 'hence'; import { churn, hold } from 'zod';
+        export const main = query(() => { for (let n = 0; n < 20; n++) { churn(); const own = { n, a: 1, b: 2, c: 3 }; hold(own); own.n++ } })";
+    let bundle = bundle(&[("index.ts", index), ("node_modules/zod/index.js", package)]).unwrap();
+    assert_eq!(App::load(&bundle, Default::default()).call("main", "{}"), "null");
+}
+
 /// Their sample calls must not give one value twice.
 const ID_MAKERS: [&str; 9] = [
     "uuid",

@@ -4,20 +4,23 @@
    Each variable notes which package's callback made it. The package may run such a closure long before it returns, so those that
    it has stored are also looked for just before that. */
 
-static uint8_t calling_package(JSStackFrame *frame) {
+/* Other packages may lie between, as when the callback uses lodash's `mapValues`. */
+static uint8_t calling_package(JSContext *ctx, JSStackFrame *frame) {
+    if (frame && code_of(frame)->author.package > 1)
+        return 0;
     for (int depth = 0; frame && depth < MOST_FRAMES_TO_A_LOAD; depth++, frame = authored(frame->prev_frame)) {
-        if (code_of(frame)->author.package > 1)
-            return depth ? code_of(frame)->author.package : 0;
+        if (code_of(frame)->author.package > 1 && trust_of(ctx, frame).keeps_callbacks)
+            return code_of(frame)->author.package;
     }
     return 0;
 }
 
-static void note_callbacks_variable(JSRuntime *rt, JSVarRef *variable) {
-    JSStackFrame *frame = authored(rt->current_stack_frame);
-    if (!(variable->origin.given_to = calling_package(frame)))
+static void note_callbacks_variable(JSContext *ctx, JSVarRef *variable) {
+    JSStackFrame *frame = authored(ctx->rt->current_stack_frame);
+    if (!(variable->origin.given_to = calling_package(ctx, frame)))
         return;
     variable->origin.owner = code_of(frame)->author.package ? INSTANCE : APP;
-    rt->extras.draft.has_callbacks_variables = true;
+    ctx->rt->extras.draft.has_callbacks_variables = true;
 }
 
 /* The reviewed package that has made it, or 0. A class makes its instances in its caller's frame. */

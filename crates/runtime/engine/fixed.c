@@ -110,6 +110,10 @@ static enum Verdict { STANDS_FOR_ALL, STANDS, DOUBTED, REFUSED } verdict_on(JSCo
     return stands ? STANDS : DOUBTED;
 }
 
+static bool is_only_left_in(JSContext *ctx, JSStackFrame *writer, int kind, void *thing) {
+    return kind == OF_VARIABLE && trust_of(ctx, writer).leaves_in_variables && trust_with_variable(ctx, writer, thing).leaves_in_variables;
+}
+
 /* A thing stays guarded after a write that stands, as other code may write next. That is not needed for a variable that all the
    code which can reach it may write, nor for a buffer, as a package's scratch space keeps no count. */
 static void judge(JSContext *ctx, int kind, void *thing) {
@@ -123,7 +127,7 @@ static void judge(JSContext *ctx, int kind, void *thing) {
     enum Verdict verdict = verdict_on(ctx, writer, kind, thing);
     if (verdict >= DOUBTED)
         return raise_doubt(ctx, kind, thing, writer ? code_of(writer)->filename : JS_ATOM_empty_string, verdict == REFUSED);
-    if (writer && kind != OF_BYTES && !is_loading)
+    if (writer && kind != OF_BYTES && !is_loading && !is_only_left_in(ctx, writer, kind, thing))
         note_keeping(ctx, writer, thing);
     bool is_free = kind == OF_BYTES || verdict == STANDS_FOR_ALL || (kind == OF_VARIABLE && writer && !trust_of(ctx, writer).depends_on_callers);
     if (is_free && !is_loading)

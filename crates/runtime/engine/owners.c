@@ -98,7 +98,7 @@ static INLINE void note_variable(JSContext *ctx, JSVarRef *variable) {
     if (is_setting_up(ctx->rt))
         note_origin(ctx->rt, variable, NULL);
     else if (ctx->rt->extras.has_reviewed_code)
-        note_callbacks_variable(ctx->rt, variable);
+        note_callbacks_variable(ctx, variable);
 }
 
 static INLINE void note_new_property(JSContext *ctx, JSObject *object) {

@@ -68,6 +68,8 @@ pub struct Trust {
     pub spares_instances: bool,
     /// Whether its package caches what the app's callbacks make.
     pub keeps_callbacks: bool,
+    /// Whether the list has a variable in which it only leaves things behind.
+    pub leaves_in_variables: bool,
 }
 
 /// Their state is a counter or a seeded generator.

@@ -23,7 +23,7 @@ impl Line {
     }
 
     fn names_functions(&self) -> bool {
-        self.words.iter().any(|word| !word.starts_with(['*', '=', '+', '!', '^']))
+        self.words.iter().any(|word| !word.starts_with(['*', '=', '+', '!', '^', '~']))
     }
 }
 
@@ -87,17 +87,19 @@ pub fn trust(file: &str, function: &str) -> Trust {
         trust.may_renumber |= line.has("+", "numbers");
         trust.spares_instances |= line.has(".", function);
         trust.keeps_callbacks |= line.has("+", "callbacks");
+        trust.leaves_in_variables |= line.words.iter().any(|word| word.starts_with('~'));
         trust.is_listed |= line.has("", function) || line.has("-", function);
     }
     trust.depends_on_callers = lines_of_package(file).any(Line::names_functions);
     trust
 }
 
-/// Only `is_listed` and `within` say anything.
+/// Only `is_listed`, `within` and `leaves_in_variables` say anything.
 pub fn trust_with_variable(file: &str, variable: &str) -> Trust {
     let mut trust = Trust::default();
     for line in lines_for(file).chain(&PACKAGES[ANY_PACKAGE].lines) {
         trust.within |= if line.has("=", variable) { line.owners } else { 0 };
+        trust.leaves_in_variables |= line.has("~", variable);
         trust.is_listed |= line.has("=", variable) || line.has("!", variable);
     }
     trust

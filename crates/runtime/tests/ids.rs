@@ -320,6 +320,26 @@ fn the_state_of_a_closure_that_a_reviewed_package_has_asked_for_and_kept_is_fixe
 }
 
 #[test]
+fn what_a_reviewed_package_only_leaves_in_a_variable_is_still_the_calls_own() {
+    let file = "node_modules/zod/a.js";
+    let package = "let installing; export const lazy = (make) => installing = { run: make() }";
+    let top_level = format!("import {{ lazy }} from '{file}'");
+    let body = "const it = lazy(() => { let n = 0; return () => ++n }); it.n = 1; return it.run()";
+    assert_eq!(answer(file, package, &top_level, body), "1");
+}
+
+#[test]
+#[should_panic(expected = "a bound counter: ")]
+fn known_issue_a_bound_counter_that_a_reviewed_package_keeps_repeats() {
+    let (file, package) =
+        ("node_modules/zod/a.js", "let made; export const once = (make) => (made ??= make())()");
+    let top_level =
+        format!("import {{ once }} from '{file}'; class Counter {{ n = 0; next() {{ return ++this.n }} }}");
+    let body = "return once(() => Counter.prototype.next.bind(new Counter()))";
+    assert_refused(&answer(file, package, &top_level, body), "a bound counter");
+}
+
+#[test]
 fn another_packages_object_in_such_a_closure_is_judged_as_at_the_top_level() {
     let lazy = "let made; export const once = (make) => (made ??= make())()";
     let other =

@@ -402,37 +402,19 @@ fn group_by_converts_a_key_once_gives_no_this_and_closes_its_iterator() {
     assert_eq!(evaluate(code), r#""key,closed,undefined,closed,undefined""#);
 }
 
+/// An index's definition does not cover the parser, so a built one would lose the records whose dates changed.
 #[test]
-fn a_text_that_is_not_in_isos_form_is_the_date_that_it_is_in_node_or_none() {
-    for (text, date) in [
-        ("Fri, 31 Jan 2020 10:00:00 EST", "2020-01-31T15:00"),
-        ("Fri Jan 31 2020 10:00:00 GMT+0530 (India (Standard) Time)", "2020-01-31T04:30"),
-        ("January 31, 2020 10:30 pm", "2020-01-31T22:30"),
-        ("1/31/20 12:05 AM", "2020-01-31T00:05"),
-        ("31-Jan-99", "1999-01-31T00:00"),
-        ("2020.1.31 GMT-8", "2020-01-31T08:00"),
-        ("0099/1/31", "1999-01-31T00:00"),
-        ("Jan 2020 31", "2020-01-31T00:00"),
-        ("room 12", "2001-12-01T00:00"),
-        ("2020-01-31 10:00 CET", ""),
-        ("31st January 2020", ""),
-        ("13:00 PM 1/31/2020", ""),
-        ("2020-01-31+01:00", ""),
-        ("2020-1-31T10:00", ""),
-        ("2020-01-31T25:00", ""),
-        ("31/1/2020", ""),
-        ("room12", ""),
-        ("1580464800", ""),
-    ] {
-        let found = evaluate(&format!("return new Date('{text}').toJSON()?.slice(0, 16) ?? ''"));
-        assert_eq!(found, format!("{date:?}"), "{text}");
-    }
+fn texts_that_node_refuses_stay_the_dates_that_deployed_indexes_have() {
+    let code = "return ['Fri, 31 Jan 2020 10:00:00 CET', '2020-02-01+01:00', '0001-01-01 00:00:00 +0000 UTC'].map((it) => new Date(it))";
+    assert_eq!(
+        evaluate(code),
+        r#"["2020-01-31T09:00:00.000Z","2020-01-31T23:00:00.000Z","0001-01-01T00:00:00.000Z"]"#
+    );
 }
 
 #[test]
-fn the_forms_of_iso_8601_that_node_lacks_are_read_too() {
-    for (time, since_ten) in [("03:00:00-07", 0), ("10:00:00,5Z", 500), ("10:00:00.0123456789Z", 12)] {
-        let code = format!("return Date.parse('2020-01-31T{time}') - Date.UTC(2020, 0, 31, 10)");
-        assert_eq!(evaluate(&code), since_ten.to_string(), "{time}");
-    }
+#[should_panic(expected = "differs from Node")]
+fn known_issue_a_date_whose_offset_has_no_minutes_is_read() {
+    let code = "export const main = query(() => Date.parse('1997-03-08T11:19:10-07'))";
+    assert_eq!(App::new(code).call("main", "{}"), "null", "it differs from Node");
 }
