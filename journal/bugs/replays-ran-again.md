@@ -22,7 +22,8 @@ The question is the one that a removed mutation asks, so a receipt is handled as
 | Before, release | 190 to 330 | 1,077 of 41,787 | 48 s |
 | With this fix, debug | 230 to 420 | 9 of 63,726 | 28 s |
 
-Those nine led to [another fix](lull-erased-seniority.md).
+Those nine led to [another fix](lull-erased-seniority.md). The one run with both still failed: 99 of 14,936 calls waited over 15 s, the longest 21 s, and 92 of those were new writes.
+A compiler and another cluster shared its cores, and it served half as many calls a second as the run above, outside the flood too. So **the check has yet to pass on three cores,** and that fix's gain is not measured.
 
 **Cost.** During such a flood, a new mutation whose key is old or has no date takes a commit longer. A replay that is answered so logs nothing, and its `Hence-Stats` counts no call.
 
