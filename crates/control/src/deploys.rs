@@ -343,6 +343,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "another function runs")]
+    fn known_issue_a_job_runs_the_function_that_had_its_former_name_before_it() {
+        let mut app = App::new(code(0, &["a"]), Scale { min: 0, max: 1, idle: Default::default() });
+        for (id, names) in (1..).zip([&["c"][..], &["a", "b"], &["b"]]) {
+            deploy(&mut app, code(id, names), &[], id as u64).unwrap();
+        }
+        for (version, from) in (4..).zip([3, 2, 1]) {
+            roll_back(&mut app, CodeId(from), &[], version).unwrap();
+        }
+        assert_eq!(app.present_name(&"b".into()), "b", "another function runs");
+    }
+
+    #[test]
     fn a_route_that_gains_a_guard_under_another_name_changes_the_guards() {
         for (route, changes) in [("POST /add/:id", true), ("POST /other/:id", false)] {
             let mut app =
