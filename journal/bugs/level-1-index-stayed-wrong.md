@@ -7,7 +7,7 @@ And after finalising, a rollback between two such deploys built nothing either.
 
 **The cause.** A manifest of level 1 has no [reach](../what-an-index-can-read.md). A deploy walked the live code in its place, and so took the index for built by that code. A rollback compared only manifests.
 
-**The fix.** `hence upgrade finalise` runs a build's calls over every such index without closing it. Entries are a superset, so adding them is safe at any time, and sweeps remove the dead ones. A stopped app's indexes are closed, and built when it starts.
+**The fix.** `hence upgrade finalise` runs a build's calls over every such index without closing it. Entries are a superset, so adding them is safe at any time, and sweeps remove the dead ones. A stopped app's indexes are closed, and built when it starts. So is one whose function refuses a record.
 A rollback walks both codes, and builds an index that differs.
 
 | Turned down | Why |
@@ -17,4 +17,4 @@ A rollback walks both codes, and builds an index that differs.
 
 **The test.** `a_change_that_level_1_has_missed_is_mended_by_finalising…`.
 
-**The cost.** Finalising takes as long as building every index, and needs a way to a gateway. A cluster that is restored from a backup of level 1 is mended in the same way only if you run that command on it.
+**The cost.** Finalising takes as long as building every index, and needs a way to a gateway. So does the restore of a backup with such indexes.

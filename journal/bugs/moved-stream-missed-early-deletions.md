@@ -6,9 +6,10 @@
 
 **The cause.** A deletion enters a stream only if the record has a line, which says that a receiver may have it. An import brought lines only for records with dates, and left the rest to the build, which lists only records that are still there.
 
-**The fix.** An export lists every id that its stream has given, and the import saves a line for each before its records show.
+**The fix.** An export lists every id that its stream has given, and the import saves a line for each once its records show, before any build.
+At first it saved them as it read them. An independent test aborted such an import, whose lines then passed for deletions. It also repeated an import, which rewound a mended stream again, so that now waits until the lines are known to be new.
 Giving every deletion while the stream is unbuilt was turned down: the deletion's sweep may run only after the build, as when jobs are paused.
 
 **The test.** `a_moved_stream_gives_a_deletion_that_comes_before_its_build`.
 
-**The cost.** An export has each streamed id once more, and its import saves one record for each thousand of them. An export that 424dc34a made has no such list.
+**The cost.** An export has each streamed id once more, and its import keeps them in memory, and saves one record for each thousand of them. An export that 424dc34a made has no such list.

@@ -16,7 +16,7 @@ No file that survives can show those. So the map now keeps the earliest cut that
 A record and the stream's line for it have one id, and so are lost together. A second list of ids elsewhere would cost every put, and a lost span could cover both.
 The receiver has the only other list. So `hence storage delete` stops every stream, and `hence changes --ids` gives each of the receiver's ids an entry, which a reader gets as a deletion if it has no record. The receiver serves throughout.
 Ids that the operator names are not put in streams unasked, as that would show one app's ids to another's readers.
-The same mistake was in the import of an offline export that has lost writes. An independent test found it in an export from a backup too, and in the move of an app whose stream was still rewound. An export now says so in all three cases, and its import rewinds the stream.
+The same mistake was in the import of an offline export that has lost writes. An independent test found it in an export from a backup too, and in the move of an app whose stream was still rewound. An export now says so in all three cases, and its import rewinds the stream, with any that the export is too old to know.
 
 **Cost.** One command for each stream after such a loss, even if its register lost nothing. A map of level 1 has no room for the stop, so until an upgrade is finalised the commands only say what to do.
 

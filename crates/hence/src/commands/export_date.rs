@@ -66,6 +66,8 @@ pub struct ExportDate {
     was_ahead: Mutex<Option<Instant>>,
     /// Those whose keys have no receipts yet, or whose ids are not in their streams.
     used: Mutex<Vec<Header>>,
+    /// Those that wait for [`ExportDate::save_streams`].
+    streams: Mutex<Vec<moved_streams::Ids>>,
 }
 
 impl ExportDate {
@@ -114,6 +116,9 @@ impl ExportDate {
             self.used.lock().expect("a panic aborts").extract_if(.., is_due)
         {
             match stream {
+                Some(ids) if ids.rewinds() || ids.needs_records() => {
+                    self.streams.lock().expect("a panic aborts").push(ids)
+                }
                 Some(ids) => ids.save(cluster, app)?,
                 None => used_keys::save(cluster, app, &used, &apps)?,
             }
@@ -126,6 +131,20 @@ impl ExportDate {
         await_ledgers("Expiring the exported cluster's keys", version, cluster)?;
         self.applied.store(date, SeqCst);
         Ok(())
+    }
+
+    /// Saves those of the streams' lines that have been held back, and are now due.
+    pub fn save_streams(
+        &self,
+        cluster: &Cluster,
+        app: &str,
+        is_due: fn(&moved_streams::Ids) -> bool,
+    ) -> Result<()> {
+        self.streams
+            .lock()
+            .expect("a panic aborts")
+            .extract_if(.., |it| is_due(it))
+            .try_for_each(|it| it.save(cluster, app))
     }
 
     /// It does not wait, as the import must go on meanwhile.

@@ -22,6 +22,7 @@ use super::export_date::ExportDate;
 use super::import_repeats::{REPEAT, Refusal, Repeats, keep_earlier};
 use super::imported_jobs::JobsCheck;
 use super::indexes;
+use super::indexes::moved_streams::Ids;
 use super::lost::has_cleared;
 use crate::cluster::{Cluster, app_named};
 use crate::terminal::{print, spinner, wait};
@@ -148,7 +149,10 @@ impl Import {
                         .controllers_map()
                         .and_then(|map| repeats.is_done(&map, end, importer.families()))
                     {
-                        Ok(false) => importer.confirm(),
+                        Ok(false) => match export.save_streams(cluster, &app, Ids::rewinds) {
+                            Ok(()) => importer.confirm(),
+                            Err(error) => return Some(Err(error)),
+                        },
                         verdict => return Some(abort_repeat(cluster, id, verdict).map(|()| None)),
                     }
                 }
@@ -172,6 +176,8 @@ impl Import {
             }
         }
         let Some((outcome, unused)) = ended else {
+            // The command that made it may have ended before this.
+            export.save_streams(cluster, &app, Ids::needs_records)?;
             await_barrier(cluster)?;
             print(format!("Nothing is left to do, as {REPEAT}"));
             return Ok(());
@@ -182,6 +188,9 @@ impl Import {
                 print("An import of this name is done already")
             }
             (Ok(Imported::Now), _) => {
+                export
+                    .save_streams(cluster, &app, |_| true)
+                    .context("the lines are imported, but run this again")?;
                 let (lines, bytes) =
                     (HumanCount(read.lines.load(Relaxed)), HumanBytes(read.bytes.load(Relaxed)));
                 let seconds = began.elapsed().as_secs_f64();

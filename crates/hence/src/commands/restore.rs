@@ -235,6 +235,9 @@ fn begun_in(cluster: &Cluster, backup: &Backup, chosen: Option<Time>) -> Result<
 
 /// The command that was building or had closed them is gone with the old cluster. The restore has ended even if this fails.
 fn build_indexes(cluster: &Cluster) {
+    if let Err(error) = super::indexes::fill_those_of_level_1(cluster) {
+        eprintln!("hence: run `hence upgrade finalise` to try this again: {error:#}");
+    }
     if let Err(error) = super::indexes::build_all(cluster) {
         eprintln!("hence: the controllers will build any unbuilt index: {error:#}");
     }

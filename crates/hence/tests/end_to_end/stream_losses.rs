@@ -7,7 +7,7 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 
 use crate::changes::{APP, received, serving};
-use crate::harness::{Client, Cluster, eventually, succeeds};
+use crate::harness::{Client, Cluster, eventually, fails, succeeds};
 use crate::offline_export::files_of_lines;
 use crate::store_files::{BRISK, PURGING, flip, store_folders, wait_until_committed, wait_until_trimmed};
 
@@ -137,4 +137,32 @@ fn a_stream_from_a_backup_stays_rewound_through_exports() {
         cluster.run(&format!("scale {app} --max 1"));
         assert!(cluster.refuses(&format!("changes {app} out --once")).contains("--rewound"));
     }
+}
+
+#[test]
+fn an_import_rewinds_a_stream_that_is_newer_than_its_backup_and_a_repeat_or_an_abort_leaves_streams_alone() {
+    let (cluster, mut client) = serving();
+    client.call("put", json!({ "kept": 1 })).ok();
+    cluster
+        .deploy(&cluster.write_app("early", &APP.replace("changes(", "void (")))
+        .call("put", json!({ "kept": 1 }))
+        .ok();
+    cluster.back_up();
+    cluster.wait_until_backed_up();
+    succeeds(cluster.command("export early old").arg("--from").arg(cluster.backup_folder()));
+    cluster.run("export app whole");
+    let files = |name: &str| files_of_lines(&cluster.scratch.path().join(name));
+
+    cluster.deploy(&cluster.write_app("copy", APP));
+    fs::write(cluster.scratch.path().join("bad"), "bad").unwrap();
+    fails(cluster.command("import copy").args(files("whole")).arg("bad"));
+    // It may have given up by itself.
+    cluster.command("import copy --abort").output().unwrap();
+    assert_eq!(take(&cluster, "copy").trim(), "");
+
+    succeeds(cluster.command("import copy").args(files("old")));
+    assert!(cluster.refuses("changes copy out --once").contains("--rewound"));
+    cluster.run("changes copy out --rewound 0");
+    assert!(succeeds(cluster.command("import copy").args(files("old"))).contains("Nothing is left"));
+    assert_eq!(received(&take(&cluster, "copy")), json!({ "kept": 1 }));
 }

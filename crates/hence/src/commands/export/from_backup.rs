@@ -27,7 +27,7 @@ pub fn write(export: &Export, from: &str) -> Result<Written> {
     let date_ms = export.at.unwrap_or(latest.date_ms);
     let now = backup.time_at(cut, date_ms)?;
     draft.reach(now);
-    draft.app.rewind_streams(cut);
+    draft.rewind(cut);
     let rebuilt = Scratch::default().rebuild(draft.scratch.path(), &plan)?;
     let rows = &rebuilt.rows;
 

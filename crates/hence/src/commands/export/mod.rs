@@ -70,6 +70,8 @@ struct Draft {
     /// For the lines of its streams' families, from which their deletions are then listed.
     streams: TempDir,
     app: App,
+    /// It may lack writes, and streams, that the app had after this time.
+    lost_after: Option<Time>,
     /// Each folder to write to, and its families by name. The first is `streams`.
     outputs: Vec<(PathBuf, BTreeMap<Family, Text>)>,
     /// Since 1970. The cluster may have applied any idempotency key that is dated earlier.
@@ -109,6 +111,7 @@ impl Export {
         }?;
         moved_streams::write(
             &draft.app,
+            draft.lost_after,
             draft.streams.path(),
             draft.folder.path(),
             draft.date.as_millis() as u64,
@@ -164,10 +167,17 @@ impl Draft {
             scratch: beside()?,
             streams,
             app: app.clone(),
+            lost_after: map.restored_to.0,
             outputs,
             date: UNIX_EPOCH.elapsed()?,
             time: None,
         })
+    }
+
+    /// Notes that its streams' receivers may have records above this version that it lacks.
+    fn rewind(&mut self, version: Time) {
+        self.app.rewind_streams(version);
+        self.lost_after = Some(self.lost_after.map_or(version, |it| it.min(version)));
     }
 
     /// Notes that its keys may hold cluster times up to this one, which may be ahead of this machine's clock. It comes before any part.

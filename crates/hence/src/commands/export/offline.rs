@@ -41,7 +41,7 @@ pub fn write(export: &Export, cluster: &Cluster) -> Result<Written> {
     draft.write_used_keys(|write| ledgers.read_receipts(write))?;
     let report = Report::new(written, &stores, &ledgers);
     if !report.whole {
-        draft.app.rewind_streams(Time::ZERO);
+        draft.rewind(Time::ZERO);
     }
     write_json(&draft.folder.path().join(report::FILE), &report)?;
     Ok((draft, report.keys, report.findings()))

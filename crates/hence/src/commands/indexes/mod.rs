@@ -18,6 +18,7 @@ use hence_wire::message::admin::{Declined, Edit, Status};
 use hence_wire::message::append::{Commit, Purpose};
 use hence_wire::message::read::Want;
 
+use super::client::has_code;
 use super::import::await_barrier;
 use super::lost::submit;
 use super::scans::status_after_all_writes;
@@ -206,17 +207,27 @@ pub fn build(cluster: &Cluster, app: &str) -> Result<Vec<String>> {
 /// Gives each built index of level 1 any entries that it lacks, as a deploy at that level can miss a change to its function.
 /// Pages are served meanwhile.
 pub fn fill_those_of_level_1(cluster: &Cluster) -> Result<()> {
+    if cluster.controllers_map()?.apps.values().all(|app| unchanged::of_level_1(app).next().is_none()) {
+        return Ok(());
+    }
     let (status, mut failure) = (status_after_all_writes(cluster)?, None);
     let map = &status.map;
     for (app, deployed) in &map.apps {
         for (name, index) in unchanged::of_level_1(deployed) {
             let fill = || {
                 let build = Build::of(cluster, app, &deployed.manifest, name, index);
-                if is_built(cluster, &status, app, name)? && build.fill(map)?.is_none() {
-                    // The app is stopped, and its start builds what is closed.
+                if !is_built(cluster, &status, app, name)? {
+                    return Ok(());
+                }
+                let filled = build.fill(map);
+                // The app is stopped, or its function refuses a record. A build then has to follow.
+                if filled.as_ref().map_or_else(|error| has_code(error, "function_error"), Option::is_none) {
                     Closing::of(cluster, map, app, |it, _| it == name)?.close(std::iter::empty())?;
                 }
-                anyhow::Ok(())
+                filled?;
+                // No request may then miss the entries.
+                status_after_all_writes(cluster)?;
+                await_barrier(cluster)
             };
             failure =
                 failure.or(fill().with_context(|| format!("cannot check the index {name} of {app}")).err());

@@ -38,6 +38,9 @@ pub struct Ids {
     /// The receiver may have other ids above this version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rewound: Option<Time>,
+    /// If present, `rewound` is for every stream but these, as one that the export does not know may have been read after it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    except: Option<Vec<Text>>,
 }
 
 /// The names of an app's streams, each with its number of shards.
@@ -52,7 +55,15 @@ pub fn families(manifest: &Manifest, namespace: &str) -> BTreeMap<Family, Text> 
 }
 
 /// Adds a file to an `export` with this `date`, if it needs one. `hidden` is a folder with the lines of the streams' [`families`].
-pub fn write(app: &App, hidden: &Path, export: &Path, date: u64, part: Option<u32>) -> Result<()> {
+/// The app may have had other streams after `lost_after`.
+pub fn write(
+    app: &App,
+    lost_after: Option<Time>,
+    hidden: &Path,
+    export: &Path,
+    date: u64,
+    part: Option<u32>,
+) -> Result<()> {
     #[derive(Deserialize)]
     struct Set {
         family: Text,
@@ -95,6 +106,10 @@ pub fn write(app: &App, hidden: &Path, export: &Path, date: u64, part: Option<u3
         lines.extend(kept.chunks(IDS_A_LINE).map(|ids| Ids { kept: ids.into(), ..of() }));
         lines.extend(app.retired.rewound_streams.0.get(stream).map(|&it| Ids { rewound: Some(it), ..of() }));
     }
+    if lost_after.is_some() && part.is_none_or(|part| part == 0) {
+        let except = Some(streams_in(manifest).map(|(name, _)| name.into()).collect());
+        lines.push(Ids { rewound: lost_after, except, ..Ids::default() });
+    }
     if lines.is_empty() {
         return Ok(());
     }
@@ -127,24 +142,34 @@ impl Ids {
         Ids { name: stream, gone: ids, ..Ids::default() }
     }
 
+    /// Whether it stops readers, which an import that turns out to be a repeat must not.
+    pub fn rewinds(&self) -> bool {
+        self.rewound.is_some()
+    }
+
+    /// Whether it must wait for its import's records, as a build takes a line with no record for a deletion.
+    pub fn needs_records(&self) -> bool {
+        !self.kept.is_empty()
+    }
+
     /// Gives an id that is gone its entry. One that is kept gets a line, so that its deletion is given even if that comes before the build.
     pub fn save(&self, cluster: &Cluster, app: &str) -> Result<()> {
         let status = cluster.status()?;
+        if let Some(version) = self.rewound {
+            let is_meant = |name: &str| {
+                self.except.as_ref().map_or(self.name == name, |it| it.iter().all(|it| it != name))
+            };
+            let names = app_named(&status.map, app)?.streams().filter(|name| is_meant(name));
+            let streams = Vec::from_iter(names.map(|name| Stream { app: app.into(), name: name.into() }));
+            streams.iter().for_each(|it| rewound::advise(app, &it.name, version));
+            return rewound::stop(cluster, &status.map, streams, version);
+        }
         let Some((_, shards)) =
             streams_in(&app_named(&status.map, app)?.manifest).find(|it| it.0 == self.name)
         else {
             eprintln!("{app} has no stream {}, so its waiting deletions are left out", self.name);
             return Ok(());
         };
-        if let Some(version) = self.rewound {
-            rewound::advise(app, &self.name, version);
-            return rewound::stop(
-                cluster,
-                &status.map,
-                vec![Stream { app: app.into(), name: self.name.clone() }],
-                version,
-            );
-        }
         let [entries, records] =
             families_of(&self.name).map(|it| Family::new(status.map.namespace(app), &it, Kind::Set));
         let insert = |family, id: &str, member: String| Write {

@@ -56,7 +56,7 @@ pub fn advise(app: &str, stream: &str, Time(version): Time) {
              `hence changes {app} {stream} --ids FILE`"
         ),
         _ => eprintln!(
-            "The stream {stream} of {app} is stopped, as a backup may have taken it back. If its receiver has records whose version \
+            "The stream {stream} of {app} may have gone back to a backup. If its receiver has records whose version \
              is above {version}, delete them. Then run `hence changes {app} {stream} --rewound {version}`"
         ),
     }
