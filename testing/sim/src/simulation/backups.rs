@@ -126,8 +126,9 @@ impl Simulation {
         let mut forged = Commit { number: last.number + 1, previous: Some(link), ..last };
         let ledger = self.random.below(forged.ledgers.len());
         let entry = &mut forged.ledgers[ledger].last_entry;
-        *entry =
-            Some(entry.filter(|_| self.random.one_in(2)).map_or(forged.end.time, |time| Time(time.0 - 1)));
+        // To move an entry to the window's end forges nothing if it is there already.
+        let earlier = entry.filter(|time| self.random.one_in(2) || *time == forged.end.time);
+        *entry = Some(earlier.map_or(forged.end.time, |time| Time(time.0 - 1)));
         let forged = forged.seal_as(id, Commit::name(forged.number));
         files.objects().insert(forged.link.name, forged.bytes);
         let commits = || files.objects().keys().rfind(|name| name.starts_with(Commit::FOLDER)).cloned();
