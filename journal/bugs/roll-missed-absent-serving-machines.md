@@ -12,6 +12,6 @@ So `hence upgrade --check`, which comes before any restart, now counts each zone
 
 Such a count would not do in place of vacancies: a plain restart has no earlier command, and pods' folders do not last. Judging by the zones' balance alone would refuse uneven fleets for ever.
 
-**The test.** `a_roll_waits_until_each_serving_machine_is_back_or_replaced_in_its_zone` and `a_zone_of_which_only_some_are_back…`.
+**The test.** `a_roll_waits_until_each_serving_machine_is_back_or_replaced_in_its_zone` and `a_zone_of_which_only_some_are_back…`. `known_issue_an_absent_serving_machine…` shows what is left if the check was not run.
 
 **The cost.** Nothing tells a machine that is gone for good from one that is restarting. So for an hour after a fleet has shrunk by other means, the command needs `--serving N`. The chart sets that, as Kubernetes replaces serving pods itself.

@@ -25,3 +25,6 @@
 So a flood still lowers the rate of uploads. Refused bodies are read and dropped on the same thread, and the uploaders took the same cores.
 
 **Cost.** An HTTP/1.1 connection is closed after a refusal by its head. The credential of a request of over 32 KiB is looked at once more.
+
+**What is left.** The case `flood_of_uploads_lowers_their_rate` gives the clients a core of their own. In three runs on a busy host, four had 124 to 142 uploads served a second, and 400 had 39 to 80.
+In the one run that measured it, the 400 took 72% of their core, so they may account for a part of the drop.

@@ -77,9 +77,8 @@ mod tests {
     use super::*;
     use crate::cluster::tests::status_with_store;
 
-    #[test]
-    fn a_zone_of_which_only_some_are_back_is_awaited_while_controllers_cannot_count_them() {
-        let (dir, mut status) = (tempfile::tempdir().unwrap(), status_with_store(false, &[], 0));
+    fn two_gateways_at_level_1() -> Status {
+        let mut status = status_with_store(false, &[], 0);
         let (node, mut role) = (status.map.nodes[&1].clone(), status.roles[0].clone());
         role.report.level = Level(1);
         status.roles = vec![RoleStatus { role: Role::Controller, ..role.clone() }];
@@ -87,6 +86,21 @@ mod tests {
             Arc::make_mut(&mut status.map).nodes.insert(guest, node.clone());
             status.roles.push(RoleStatus { node: guest, role: Role::Gateway, ..role.clone() });
         }
+        status
+    }
+
+    #[test]
+    #[should_panic(expected = "it does not wait")]
+    fn known_issue_an_absent_serving_machine_is_missed_if_none_were_counted_before_the_upgrade() {
+        let mut status = two_gateways_at_level_1();
+        status.roles.pop();
+        status.roles[1].report.level = Level(2);
+        assert!(absence(&status, None, &Census::new()).is_some(), "it does not wait");
+    }
+
+    #[test]
+    fn a_zone_of_which_only_some_are_back_is_awaited_while_controllers_cannot_count_them() {
+        let (dir, mut status) = (tempfile::tempdir().unwrap(), two_gateways_at_level_1());
         let check_and_wait = |status: &Status, wanted| {
             count_before_upgrade(dir.path(), status).unwrap();
             absence(status, wanted, &counted_before_upgrade(dir.path()).unwrap())
