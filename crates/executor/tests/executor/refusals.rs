@@ -43,6 +43,18 @@ const APP: &str = "import { mutation, query, register } from 'hence';
       return held.length;
     });";
 
+fn mutate(executor: &mut Executor, function: &str, key: &str, io: &mut Outbox) {
+    let key = Some(IdempotencyKey::Client {
+        key: key.into(),
+        sent: Time::ZERO,
+        former: Vec::new(),
+        route: Default::default(),
+        salt: None,
+    });
+    executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, function) }).into(), io);
+    executor.poll(io);
+}
+
 /// Sends that many requests, and returns what each of those that were answered was refused for.
 fn flood(executor: &mut Executor, function: &str, count: u64, io: &mut Outbox) -> Vec<Resource> {
     for id in 0..count {
@@ -139,15 +151,7 @@ fn a_refusal_is_final_only_if_the_attempt_was_sent_once() {
         let io = &mut Outbox::default();
         let app = "import { mutation } from 'hence'; export const pay = mutation(() => 1);";
         let mut executor = start(app, Limits::default(), io);
-        let key = Some(IdempotencyKey::Client {
-            key: "k".into(),
-            sent: Time::ZERO,
-            former: Vec::new(),
-            route: Default::default(),
-            salt: None,
-        });
-        executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
-        executor.poll(io);
+        mutate(&mut executor, "pay", "k", io);
         // The second copy goes to a new leader, while the first lies in the old one's socket.
         for leader in 0..copies {
             let directory = Directory { ledgers: vec![vec![address(20 + leader)]], ..Directory::default() };
@@ -175,15 +179,7 @@ fn known_issue_an_expired_key_is_not_refused_as_such_while_its_leader_is_out_of_
     let io = &mut Outbox::default();
     let app = "import { mutation } from 'hence'; export const pay = mutation(() => 1);";
     let mut executor = start(app, Limits::default(), io);
-    let key = Some(IdempotencyKey::Client {
-        key: "00000000-0001-7000-8000-000000000000".into(),
-        sent: Time::ZERO,
-        former: Vec::new(),
-        route: Default::default(),
-        salt: None,
-    });
-    executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
-    executor.poll(io);
+    mutate(&mut executor, "pay", "00000000-0001-7000-8000-000000000000", io);
     let directory = Directory { ledgers: vec![(20..23).map(address).collect()], ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
     for _ in 0..15 {
@@ -205,15 +201,7 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
         const [posts, likes] = ['posts', 'likes'].map((name) => feed(name, { keep: 5 }));
         export const post = mutation((ctx) => [posts, likes].forEach((it) => it.append(ctx, 'id', 1)));";
     let mut executor = start(app, Limits::default(), io);
-    let key = Some(IdempotencyKey::Client {
-        key: "k".into(),
-        sent: Time::ZERO,
-        former: Vec::new(),
-        route: Default::default(),
-        salt: None,
-    });
-    executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "post") }).into(), io);
-    executor.poll(io);
+    mutate(&mut executor, "post", "k", io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
     let [posts, likes] = ["posts", "likes"].map(|name| Family::new("app", name, Kind::Feed));
@@ -242,15 +230,7 @@ fn rule_260_a_request_is_saved_with_the_keep_that_its_ledger_asks_for() {
 fn with_a_guarded_attempt(io: &mut Outbox) -> Executor {
     let app = "import { mutation } from 'hence'; export const pay = mutation({ guard: 'id' }, () => 1);";
     let mut executor = start(app, Limits::default(), io);
-    let key = Some(IdempotencyKey::Client {
-        key: "k".into(),
-        sent: Time::ZERO,
-        former: Vec::new(),
-        route: Default::default(),
-        salt: None,
-    });
-    executor.receive(CALLER, Invoke::Request(Request { key, ..query(1, "pay") }).into(), io);
-    executor.poll(io);
+    mutate(&mut executor, "pay", "k", io);
     let directory = Directory { ledgers: vec![vec![address(20)]], ..Directory::default() };
     executor.receive(Peer::At(address(1)), Miss::Ready(Arc::new(directory)).into(), io);
     executor
