@@ -15,3 +15,5 @@ Of that test's 13,770 realistic texts, 1,420 had stopped being dates, such as th
 | Choose the parser by the release that bundled the app | It keeps both for good. It must also wait for the upgrade to be finalised, and builds every index again, as all can reach `Date` |
 
 The old answers are within the standard, and the guide tells apps to use ISO's form. The new ones made pages wrong. `texts_that_node_refuses_stay_the_dates_that_deployed_indexes_have` keeps this from being forgotten.
+
+A second test found that an earlier, smaller change had the same fault. It refused a text with two years, such as `10 Nov 2020 10:00:00 UTC 2020`, so one such record made a built index's pages 422. That is undone too, and the parser is 424dc34a's again.

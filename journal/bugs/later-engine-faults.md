@@ -61,7 +61,7 @@ The rest are about sloppy mode, a function's `caller` and its text, syntax that 
 | How it showed | The cause |
 |---|---|
 | `Date.UTC` and `new Date` converted no argument after one that was not finite | They returned at once |
-| `"may 1999 1999"` was a date | A second year of over two digits replaced the first |
+| `"may 1999 1999"` was a date | A second year of over two digits replaces the first. Its fix [was undone](../reading-dates-as-node-does.md) |
 | A callback of `Object.groupBy` or `Map.groupBy` had the global object as `this`, its key was converted twice, and its error left the iterator open | Each was so written |
 
 **A last pass** tried [a new parser of dates](../reading-dates-as-node-does.md), and undid it. A call may now spread 131,072 arguments, which is more than Node takes, and an array that holds itself can be joined.

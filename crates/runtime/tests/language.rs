@@ -386,10 +386,10 @@ fn known_issue_a_sloppy_function_has_no_caller() {
 }
 
 #[test]
-fn a_date_converts_all_its_arguments_and_has_one_year() {
+fn a_date_converts_all_its_arguments() {
     let code = "let n = 0; const it = { valueOf: () => ++n };
-        return [Date.UTC(NaN, it), +new Date(1, Infinity, it), n, Date.UTC(99, 1), Date.parse('may 1999 1999')]";
-    assert_eq!(evaluate(code), "[null,null,2,917827200000,null]");
+        return [Date.UTC(NaN, it), +new Date(1, Infinity, it), n, Date.UTC(99, 1)]";
+    assert_eq!(evaluate(code), "[null,null,2,917827200000]");
 }
 
 #[test]
@@ -405,10 +405,10 @@ fn group_by_converts_a_key_once_gives_no_this_and_closes_its_iterator() {
 /// An index's definition does not cover the parser, so a built one would lose the records whose dates changed.
 #[test]
 fn texts_that_node_refuses_stay_the_dates_that_deployed_indexes_have() {
-    let code = "return ['Fri, 31 Jan 2020 10:00:00 CET', '2020-02-01+01:00', '0001-01-01 00:00:00 +0000 UTC'].map((it) => new Date(it))";
+    let code = "return ['Fri, 31 Jan 2020 10:00:00 CET', '2020-02-01+01:00', '0001-01-01 00:00:00 +0000 UTC', 'may 1999 1999'].map((it) => new Date(it))";
     assert_eq!(
         evaluate(code),
-        r#"["2020-01-31T09:00:00.000Z","2020-01-31T23:00:00.000Z","0001-01-01T00:00:00.000Z"]"#
+        r#"["2020-01-31T09:00:00.000Z","2020-01-31T23:00:00.000Z","0001-01-01T00:00:00.000Z","1999-05-01T00:00:00.000Z"]"#
     );
 }
 
