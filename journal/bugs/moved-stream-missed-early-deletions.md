@@ -13,3 +13,6 @@ Giving every deletion while the stream is unbuilt was turned down: the deletion'
 **The test.** `a_moved_stream_gives_a_deletion_that_comes_before_its_build`.
 
 **The cost.** An export has each streamed id once more, and its import keeps them in memory, and saves one record for each thousand of them. An export that 424dc34a made has no such list.
+
+**What is left.** An import that is killed before it has saved the lines leaves none, and a stream that is first deployed after an import from a backup is not rewound.
+`known_issue_a_moved_stream_misses…` and `known_issue_a_stream_is_not_rewound…` show these.

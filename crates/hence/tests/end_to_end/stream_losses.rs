@@ -8,9 +8,11 @@ use serde_json::{Value, json};
 
 use crate::changes::{APP, received, serving};
 use crate::harness::{Client, Cluster, eventually, fails, succeeds};
+use crate::machines::Foreground;
 use crate::offline_export::files_of_lines;
 use crate::store_files::{BRISK, PURGING, flip, store_folders, wait_until_committed, wait_until_trimmed};
 
+const NO_GATEWAY: &str = "http://127.0.0.1:1";
 const LOST: &str = "a \"lost\"\nid";
 
 fn take(cluster: &Cluster, app: &str) -> String {
@@ -104,25 +106,80 @@ fn a_stream_that_a_backup_never_knew_is_rewound_when_it_is_deployed_again() {
     }
 }
 
+/// Starts the stopped app `copy`, and has it delete the record `removed` before its stream is built.
+fn remove_before_the_build(cluster: &Cluster, mut client: Client) {
+    // With no way to a gateway it starts the app, and cannot build.
+    let mut starting = cluster.command("scale copy --max 1");
+    let mut starting = starting.env("HENCE_GATEWAY", NO_GATEWAY).stderr(Stdio::null()).spawn().unwrap();
+    client.call("remove", json!("removed")).ok();
+    starting.kill().unwrap();
+    starting.wait().unwrap();
+    cluster.run_until_it_succeeds("indexes copy --build");
+}
+
 #[test]
 fn a_moved_stream_gives_a_deletion_that_comes_before_its_build() {
     let (cluster, mut client) = serving();
     client.call("put", json!({ "kept": 1, "removed": 1 })).ok();
     let mut lines = take(&cluster, "app");
     cluster.run("export app out");
-    let mut client = import(&cluster, "copy", &cluster.scratch.path().join("out"));
-    // With no way to a gateway it starts the app, and cannot build.
-    let mut starting = cluster.command("scale copy --max 1");
-    let mut starting =
-        starting.env("HENCE_GATEWAY", "http://127.0.0.1:1").stderr(Stdio::null()).spawn().unwrap();
-    client.call("remove", json!("removed")).ok();
-    starting.kill().unwrap();
-    starting.wait().unwrap();
-    cluster.run_until_it_succeeds("indexes copy --build");
+    let client = import(&cluster, "copy", &cluster.scratch.path().join("out"));
+    remove_before_the_build(&cluster, client);
     eventually("the receiver has the deletion", || {
         lines += &take(&cluster, "copy");
         (received(&lines) == json!({ "kept": 1 })).then_some(())
     });
+}
+
+/// The command is killed while it waits for another part, so that it surely misses the moment at which the import takes effect.
+#[test]
+#[should_panic(expected = "the receiver keeps a deleted record")]
+fn known_issue_a_moved_stream_misses_an_early_deletion_if_its_import_was_killed() {
+    // However slow the test is, no controller builds the stream before it does.
+    let cluster = Cluster::unstarted();
+    let mut up = cluster.command(&format!("up --detach --storage 3 --port {}", cluster.ports.first));
+    succeeds(up.env("HENCE_GATEWAY", NO_GATEWAY));
+    let mut client = cluster.deploy(&cluster.write_app("app", APP));
+    let path = |name| cluster.scratch.path().join(name);
+    client.call("put", json!({ "kept": 1, "removed": 1 })).ok();
+    let mut lines = take(&cluster, "app");
+    cluster.run("export app out");
+    let client = cluster.deploy(&cluster.write_app("copy", APP));
+    cluster.run("scale copy --max 0");
+    let mut first = cluster.command("import copy --name move --part 0/2");
+    let first = Foreground::start(first.args(files_of_lines(&path("out"))), &path("first.log"));
+    eventually("it has sent all", || fs::read_to_string(path("first.log")).ok()?.find("waiting for 1 parts"));
+    drop(first);
+    fs::write(path("rest"), json!({ "family": "posts", "id": "more", "value": 1 }).to_string()).unwrap();
+    cluster.run("import copy rest --name move --part 1/2");
+
+    remove_before_the_build(&cluster, client);
+    eventually("the stream has given all", || {
+        let has_no_job = cluster.run_until_it_succeeds("jobs copy").starts_with("0 due, 0 later");
+        lines += &take(&cluster, "copy");
+        (has_no_job && received(&lines)["more"] == 1).then_some(())
+    });
+    assert_eq!(received(&lines), json!({ "kept": 1, "more": 1 }), "the receiver keeps a deleted record");
+}
+
+#[test]
+#[should_panic(expected = "its reader goes on")]
+fn known_issue_a_stream_is_not_rewound_if_it_is_first_deployed_after_an_import_from_a_backup() {
+    let (cluster, mut client) = serving();
+    client.call("put", json!({ "kept": 1 })).ok();
+    cluster.back_up();
+    cluster.wait_until_backed_up();
+    succeeds(cluster.command("export app out").arg("--from").arg(cluster.backup_folder()));
+    client.call("put", json!({ "lost": 1 })).ok();
+    eventually("the receiver is ahead of the export", || {
+        (received(&take(&cluster, "app"))["lost"] == 1).then_some(())
+    });
+
+    cluster.deploy(&cluster.write_app("copy", &APP.replace("changes(", "void (")));
+    succeeds(cluster.command("import copy").args(files_of_lines(&cluster.scratch.path().join("out"))));
+    cluster.deploy(&cluster.write_app("copy", APP));
+    let reader = cluster.command("changes copy out --once").output().unwrap();
+    assert!(String::from_utf8_lossy(&reader.stderr).contains("--rewound"), "its reader goes on");
 }
 
 #[test]

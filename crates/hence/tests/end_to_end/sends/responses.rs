@@ -1,7 +1,7 @@
 //! What receivers really answer, and what the app learns of it.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -123,6 +123,27 @@ fn a_status_counts_whatever_headers_it_has() {
             "{id}"
         );
     }
+}
+
+#[test]
+#[should_panic(expected = "it is sent again")]
+fn known_issue_a_request_whose_200_has_two_lengths_is_sent_again() {
+    let (cluster, mut client) = serving("--storage 3");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    cluster.run(&format!("allow sends {url}"));
+    client.call("notify", json!(url)).ok();
+    // A connection is closed unused if the gateway's lease lapses while it is made.
+    let has_a_request =
+        |stream: &TcpStream| BufReader::new(stream).lines().map_while(Result::ok).any(|it| it.is_empty());
+    let mut stream = listener.incoming().map(Result::unwrap).find(has_a_request).unwrap();
+    stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\nContent-Length: 3\r\n\r\nok").unwrap();
+    drop(stream);
+    listener.set_nonblocking(true).unwrap();
+    eventually("its job has ended", || {
+        assert!(listener.accept().is_err(), "it is sent again");
+        cluster.run_until_it_succeeds("jobs sends").starts_with("0 due, 0 later").then_some(())
+    });
 }
 
 #[test]
