@@ -99,6 +99,13 @@ fn a_call_that_the_new_code_does_not_take_is_answered_as_a_later_one_is() {
     }
 }
 
+#[test]
+#[should_panic(expected = "left: Some(404)")]
+fn known_issue_a_deploy_that_removes_a_guarded_mutation_ends_its_running_call() {
+    let rig = overtake(a_call, |app| drop(app.manifest.functions.remove("key")));
+    assert_eq!(rig.calls[0].status.filter(|&status| status != 200), None);
+}
+
 fn set_routes(app: &mut App, routes: &[(&str, Access)]) {
     let route = |&(name, access): &(&str, _)| {
         (name.into(), Function { mutation: true, access, ..Function::default() })
