@@ -425,3 +425,12 @@ fn known_issue_the_size_of_a_reviewed_packages_cache_repeats() {
     let top_level = format!("import {{ cache, parse }} from '{file}'");
     assert_refused(&answer(file, package, &top_level, "parse(ctx.uuid()); return cache.size"), "cache.size");
 }
+
+#[test]
+#[should_panic(expected = "name(): ")]
+fn known_issue_the_names_of_a_compiler_that_no_mend_fits_repeat() {
+    let (file, package) =
+        ("node_modules/arktype/a.js", "let count = 0; export const name = () => `type${++count}`");
+    let top_level = format!("import {{ name }} from '{file}'");
+    assert_refused(&answer(file, package, &top_level, "return name()"), "name()");
+}

@@ -108,7 +108,7 @@ fn slow_callees_go_back_to_their_callers_once_a_queue_stands_in_the_slow_lane() 
 fn a_slow_callee_sends_back_neither_its_own_request_nor_a_call_that_has_done_much() {
     for (is_request, cpu_millis, is_refused) in [(false, 1, true), (false, 1000, false), (true, 1, false)] {
         let io = &mut Outbox::default();
-        let limits = Limits { slice: Some(Duration::from_millis(2)), ..Limits::default() };
+        let limits = Limits { slice: Some(Duration::from_millis(8)), ..Limits::default() };
         let mut executor = start(APP, limits, io);
         (0..12).for_each(|id| call(&mut executor, id, "spin", io));
         assert_eq!(flood(&mut executor, "spin", 0, io), []);

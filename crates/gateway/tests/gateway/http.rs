@@ -64,7 +64,7 @@ fn start_gateway_under(controllers: Vec<Address>, https: Option<Acceptor>, threa
             prepare_thread: hence_net::use_short_slices,
             heap_in_use: None,
             // Tests keep uploads open while they fill the buffers, which takes long on a busy machine.
-            transfer_limit: Duration::from_secs(3600),
+            transfer_limit: Duration::from_secs(600),
         };
         let mut server = Server::new(gateway, http, driver.poller(), driver.waker()).unwrap();
         driver.run_all(&mut [hence_net::Tenant::Host(&mut server)])

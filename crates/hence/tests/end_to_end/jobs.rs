@@ -51,20 +51,26 @@ fn add_later(client: &mut Client, ids: std::ops::Range<u32>, spread: u32) {
 #[track_caller]
 fn assert_each_counts_once(cluster: &Cluster, client: &mut Client, count: u32) {
     let mut tally = |first| client.call("tally", json!({"first": first, "count": 1000})).ok();
-    // Any thousand may have the last job of the whole backlog, so this waits for progress, and not for a given one.
+    for first in (0..count).step_by(1000) {
+        eventually("every job has run", || (tally(first)[0] == 0).then_some(()));
+    }
+    await_counts(cluster, [0, 0, 0]);
+    (0..count).step_by(1000).for_each(|first| assert_eq!(tally(first), json!([0, 1000, 0])));
+}
+
+/// Any thousand may have the last job of a long backlog, so this waits for progress, and not for a given one.
+fn await_backlog(client: &mut Client, count: u32) {
     let mut unrun = VecDeque::from_iter((0..count).step_by(1000).map(|first| (first, 1000)));
     while !unrun.is_empty() {
         let mut have_run = 0;
         eventually("a thousand jobs have run", || {
             let (first, before) = unrun.pop_front()?;
-            let left = tally(first)[0].as_i64().unwrap();
+            let left = client.call("tally", json!({"first": first, "count": 1000})).ok()[0].as_i64().unwrap();
             unrun.extend((left > 0).then_some((first, left)));
             have_run += before - left;
             (left == 0 || have_run >= 1000).then_some(())
         });
     }
-    await_counts(cluster, [0, 0, 0]);
-    (0..count).step_by(1000).for_each(|first| assert_eq!(tally(first), json!([0, 1000, 0])));
 }
 
 fn import_while_stopped(cluster: &Cluster, lines: &str) {
@@ -108,6 +114,7 @@ fn each_of_100_000_jobs_counts_once_while_nodes_die_and_across_a_restart() {
     add_later(&mut client, 80_000..100_000, 8000);
     cluster.run("down");
     cluster.up("");
+    await_backlog(&mut client, 100_000);
     assert_each_counts_once(&cluster, &mut client, 100_000);
     cluster.wait_until_whole();
 }
