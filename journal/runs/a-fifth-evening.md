@@ -39,3 +39,7 @@ Power was cut to twelve serving hosts, 12 s apart, from second 101, and each was
 
 All 3,094 starts got a lease, the slowest in 3.7 s. No shard was emptied, but about 450 moved each second at 3,000 nodes. Of all reads, 55% hit. Reads' p99 was 0.2 to 1.1 s at 3,000 nodes before the cut.
 [The report](a-fifth-evening.txt) has every window.
+
+## A second run
+
+**The question, written before the machines were borrowed.** A gateway's new broker now passes its floor on to the old one, and calls with an affinity no longer give up early at a zone's cut. With those, on the same machines, are barriers quick at 3,000 nodes, and are fewer calls refused?
