@@ -9,3 +9,5 @@ Found by an independent test of packages, before any release had the fault.
 **Fix.** They are a field there too, which is cleared.
 
 **Test.** `a_calls_literal_is_never_taken_for_a_reviewed_packages_object`.
+
+**Cost.** One more store of four bytes for each such object, which was not measured.

@@ -11,3 +11,5 @@
 **Test.** `results that have long been overdue do not show again while the token is awaited`, in `sdk/test/live.test.mjs`.
 
 The same test's other lead was that a watch may lack a write of another client in its session. That did not repeat: none of 448 results lacked one of 398 such writes, made through another gateway.
+
+**Cost.** The error comes later while `token` hangs.
