@@ -5,7 +5,7 @@ no wrong answer, no lost write, no call failed by the growth, the shrink or the 
 
 One machine cannot hold 3,000 loaded nodes. The machines are those of [the third evening](a-third-evening.md), so that the two can be compared.
 
-**It did not pass, but it refused a hundredth as many calls as the third.** No answer was wrong and no write was lost. Of 20.8 million requests, 2,000 were refused and 46 unanswered, all in the 90 s after a zone was cut off.
+**It did not pass, in either of two runs.** No answer was wrong and no write was lost. [The second](#a-second-run) refused 0.7% of its calls. In the first, of 20.8 million requests, 2,000 were refused and 46 unanswered, all in the 90 s after a zone was cut off.
 Leases still lapse, and at 3,000 nodes nearly every barrier takes over 1.5 s.
 
 ## Method
@@ -43,3 +43,24 @@ All 3,094 starts got a lease, the slowest in 3.7 s. No shard was emptied, but ab
 ## A second run
 
 **The question, written before the machines were borrowed.** A gateway's new broker now passes its floor on to the old one, and calls with an affinity no longer give up early at a zone's cut. With those, on the same machines, are barriers quick at 3,000 nodes, and are fewer calls refused?
+
+**No. Barriers were no quicker, and 69 times as many calls were refused.** Again no answer was wrong and no write was lost. It was one run of the release build of 5767c69c, with the same plan and faults, on 500 fresh machines, and took 361 core-hours.
+
+| | First run | Second run |
+|---|--:|--:|
+| Time that the hosts took from stores; relays; serving hosts, median | 6; 5; 10% | 11; 8; 13% |
+| Reads' median over the run | 32 ms | 66 ms |
+| Refused before the zone's cut | 0 | 0 |
+| Refused from then on; unanswered | 2,000; 46 | 138,251; 9 |
+| Of those, refused during the shrink | 0 | 725 |
+| Lapses at gateways that were not cut off | 2,692 | 2,435 |
+| Barriers' median; p99 | 1.57 s; 1.95 s | 1.59 s; 2.02 s |
+| Shards emptied | 0 | 32 |
+| Posts audited; writes that `hence-check` had acknowledged | 36,393; 16,217 | 36,498; 14,413 |
+
+No write was refused. Nearly all the refusals came in the 40 s from the start of the healing. Gateways' logs put them down to a want of `reads` or `cpu`, beside stores that were overloaded. They ended by themselves as the fleet shrank.
+
+**Why it was worse is not known.** The fleet was slower before any fault, and its hosts took more, so it had less to spare for the returning zone's cold caches. But the code changed too: a call with an affinity now goes on trying where it gave up. There was no budget for a run that tells those apart.
+
+**The guess about barriers was at best a part of the truth.** The fix shortens them among 60 simulated gateways. Among 3,000 real ones, several leases lapse each second and controllers still count 40 to 300 more leases than nodes, so probably some gateway is always silent for a whole lease. That was not traced.
+[The second report](a-fifth-evening-again.txt) has every window.
