@@ -147,6 +147,17 @@ impl ExportDate {
             .try_for_each(|it| it.save(cluster, app))
     }
 
+    pub fn has_stream_lines(&self) -> bool {
+        self.used.lock().expect("a panic aborts").iter().any(|it| it.stream.is_some())
+    }
+
+    /// Saves the streams' lines that wait for an import's records. All others were saved before their part ended.
+    pub fn finish_streams(&self, cluster: &Cluster, app: &str) -> Result<()> {
+        let unsorted = std::mem::take(&mut *self.used.lock().expect("a panic aborts"));
+        self.streams.lock().expect("a panic aborts").extend(unsorted.into_iter().filter_map(|it| it.stream));
+        self.save_streams(cluster, app, moved_streams::Ids::needs_records)
+    }
+
     /// It does not wait, as the import must go on meanwhile.
     fn has_reached_time(&self, cluster: &Cluster) -> Result<bool> {
         let (time, mut was_ahead) = (self.time.load(SeqCst), self.was_ahead.lock().expect("a panic aborts"));

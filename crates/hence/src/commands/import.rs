@@ -15,7 +15,7 @@ use hence_store::import::{
     BadLine, Batch, ImportError, ImportRequest, Imported, Importer, Input, MAX_LINE_BYTES, Next, Schema,
 };
 use hence_wire::import::{ImportEdit, Position};
-use hence_wire::message::admin::Edit;
+use hence_wire::message::admin::{Edit, Status};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 
 use super::export_date::ExportDate;
@@ -44,7 +44,7 @@ pub struct Import {
     /// The files to read, in order. "-" is standard input
     #[arg(required_unless_present = "abort")]
     files: Vec<PathBuf>,
-    /// Names the import. If the cluster's last import had this name and is done, nothing is read
+    /// Names the import. If the cluster's last import had this name and is done, nothing is imported
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     name: Option<String>,
     /// Imports lines that have been imported before, which undoes every write to their keys since
@@ -92,7 +92,7 @@ impl Import {
 
     fn import(self, cluster: &Cluster) -> Result<()> {
         let status = cluster.status()?;
-        let (map, app) = (status.map.clone(), self.app);
+        let (map, app) = (status.map.clone(), self.app.clone());
         app_named(&map, &app)?;
         if self.abort {
             let import = map.import.as_ref().filter(|import| import.app == app && !import.is_over());
@@ -113,7 +113,8 @@ impl Import {
             part,
             parts,
             window_bytes: (self.window_mb as usize) << 20,
-            may_repeat: self.again || parts > 1,
+            // Streams are rewound before the part ends, as the import may then commit without this command.
+            may_repeat: false,
         };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = self.threads.map_or(cores.min(8), |threads| threads as usize);
@@ -145,10 +146,14 @@ impl Import {
                     return Some(Err(error));
                 }
                 if let Some((id, end)) = importer.unconfirmed() {
-                    match cluster
-                        .controllers_map()
-                        .and_then(|map| repeats.is_done(&map, end, importer.families()))
-                    {
+                    let is_repeat = if self.again || parts > 1 {
+                        Ok(false)
+                    } else {
+                        cluster
+                            .controllers_map()
+                            .and_then(|map| repeats.is_done(&map, end, importer.families()))
+                    };
+                    match is_repeat {
                         Ok(false) => match export.save_streams(cluster, &app, Ids::rewinds) {
                             Ok(()) => importer.confirm(),
                             Err(error) => return Some(Err(error)),
@@ -177,7 +182,7 @@ impl Import {
         }
         let Some((outcome, unused)) = ended else {
             // The command that made it may have ended before this.
-            export.save_streams(cluster, &app, Ids::needs_records)?;
+            export.finish_streams(cluster, &app)?;
             await_barrier(cluster)?;
             print(format!("Nothing is left to do, as {REPEAT}"));
             return Ok(());
@@ -185,12 +190,22 @@ impl Import {
         match (outcome, unused.filter(|_| parts == 1)) {
             (Ok(Imported::Earlier(time)), _) => {
                 repeats.check_intact(&status.map, time, None)?;
+                self.finish_streams(cluster, &status)?;
                 print("An import of this name is done already")
             }
             (Ok(Imported::Now), _) => {
-                export
-                    .save_streams(cluster, &app, |_| true)
-                    .context("the lines are imported, but run this again")?;
+                // A named import that is resumed may be done before its input has been read through.
+                let saved = if ends.try_recv().is_ok() {
+                    export.finish_streams(cluster, &app)
+                } else if total_bytes.is_some() || !has_streams(&status, &app)? {
+                    self.finish_streams(cluster, &status)
+                } else {
+                    eprintln!(
+                        "hence: the lines are imported, but the streams need them once more: send them again"
+                    );
+                    std::process::exit(TRY_AGAIN);
+                };
+                saved.context("the lines are imported, but run this again")?;
                 let (lines, bytes) =
                     (HumanCount(read.lines.load(Relaxed)), HumanBytes(read.bytes.load(Relaxed)));
                 let seconds = began.elapsed().as_secs_f64();
@@ -210,6 +225,40 @@ impl Import {
         }
         Ok(())
     }
+
+    /// Reads the input of an import that is done for its streams' ids, as the command that sent it may have ended before it saved them.
+    fn finish_streams(&self, cluster: &Cluster, status: &Status) -> Result<()> {
+        if !has_streams(status, &self.app)? {
+            return Ok(());
+        }
+        let (export, mut end) = (ExportDate::new(status), Position::default());
+        for path in &self.files {
+            let mut fault = None;
+            cut(path, &Counts::default(), |mut text| {
+                fault = export.take_headers(&mut text.bytes).err().map(|bad| text.explain(bad));
+                end = Batch::skip(&text.bytes).end(end);
+                fault.is_none()
+            })
+            .with_context(|| format!("cannot read {}", path.display()))?;
+            if let Some(why) = fault {
+                bail!(why);
+            }
+        }
+        // Another export's ids would pass for deletions, and a pipe may have run dry.
+        if export.has_stream_lines() || total_bytes(&self.files)?.is_none() {
+            let (name, part) = (self.name.as_deref().unwrap_or_default(), self.part.map_or(0, |it| it.0));
+            let import = status.map.import.as_ref().filter(|it| it.app == self.app && it.name == name);
+            ensure!(
+                import.and_then(|it| *it.ends.get(part as usize)?) == Some(end),
+                "an import of this name was made with other lines: give it those, as its streams may still need them"
+            );
+        }
+        export.finish_streams(cluster, &self.app)
+    }
+}
+
+fn has_streams(status: &Status, app: &str) -> Result<bool> {
+    Ok(app_named(&status.map, app)?.streams().next().is_some())
 }
 
 /// Aborts the import `id`, unless it has been committed.

@@ -162,6 +162,47 @@ fn known_issue_a_moved_stream_misses_an_early_deletion_if_its_import_was_killed(
     assert_eq!(received(&lines), json!({ "kept": 1, "more": 1 }), "the receiver keeps a deleted record");
 }
 
+/// The stream is built before the command is run again, so no build will come upon its ids.
+#[test]
+fn a_named_import_that_is_killed_and_run_again_does_its_streams_work_and_rewinds_only_once() {
+    let (cluster, mut client) = serving();
+    let path = |name| cluster.scratch.path().join(name);
+    client.call("put", json!({ "kept": 1, "removed": 1 })).ok();
+    let mut lines = take(&cluster, "app");
+    cluster.back_up();
+    cluster.wait_until_backed_up();
+    succeeds(cluster.command("export app out").arg("--from").arg(cluster.backup_folder()));
+    // An export in parts lists an id with no record like this, if its deletion waits in the stream.
+    let files = files_of_lines(&path("out"));
+    for file in &files {
+        let text = fs::read_to_string(file).unwrap();
+        let is_left = |line: &&str| !(line.starts_with(r#"{"family""#) && line.contains("removed"));
+        fs::write(file, Vec::from_iter(text.lines().filter(is_left)).join("\n")).unwrap();
+    }
+
+    cluster.deploy(&cluster.write_app("copy", APP));
+    let part = || cluster.command("import copy --name move --part 0/2");
+    let first = Foreground::start(part().args(&files), &path("first.log"));
+    eventually("its part has ended", || {
+        fs::read_to_string(path("first.log")).ok()?.find("waiting for 1 parts")
+    });
+    drop(first);
+    fs::write(path("rest"), json!({ "family": "posts", "id": "more", "value": 1 }).to_string()).unwrap();
+    cluster.run("import copy rest --name move --part 1/2");
+    cluster.run_until_it_succeeds("indexes copy --build");
+    assert!(cluster.refuses("changes copy out --once").contains("--rewound"));
+    cluster.run("changes copy out --rewound 0");
+
+    assert!(succeeds(part().args(&files)).contains("done already"));
+    eventually("the receiver has the deletion", || {
+        lines += &take(&cluster, "copy");
+        (received(&lines) == json!({ "kept": 1, "more": 1 })).then_some(())
+    });
+    fs::write(path("other"), r#"{"exported":1,"stream":{"name":"out","kept":["foreign"]}}"#).unwrap();
+    assert!(fails(part().arg("other")).contains("other lines"));
+    assert!(fails(part().arg("-").stdin(Stdio::null())).contains("other lines"));
+}
+
 #[test]
 #[should_panic(expected = "its reader goes on")]
 fn known_issue_a_stream_is_not_rewound_if_it_is_first_deployed_after_an_import_from_a_backup() {

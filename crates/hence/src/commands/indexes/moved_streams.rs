@@ -152,7 +152,7 @@ impl Ids {
         !self.kept.is_empty()
     }
 
-    /// Gives an id that is gone its entry. One that is kept gets a line, so that its deletion is given even if that comes before the build.
+    /// Gives each id its entry, as the stream's build may be over. One that is kept also gets a line, which its deletion's sweep goes by.
     pub fn save(&self, cluster: &Cluster, app: &str) -> Result<()> {
         let status = cluster.status()?;
         if let Some(version) = self.rewound {
@@ -177,13 +177,14 @@ impl Ids {
             op: Op::Insert(member.into()),
             ids: [id.into()].into(),
         };
-        let gone = self
+        let listed = self
             .gone
             .iter()
+            .chain(&self.kept)
             .filter_map(|id| StreamEntry::of(id, shards))
             .map(|it| insert(entries, &it.shard, it.member));
         let kept =
             self.kept.iter().filter_map(|id| Some(insert(records, id, StreamEntry::of(id, shards)?.line)));
-        append(cluster, 0, gone.chain(kept).collect(), status.frontier).map(drop)
+        append(cluster, 0, kept.chain(listed).collect(), status.frontier).map(drop)
     }
 }
