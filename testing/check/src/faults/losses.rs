@@ -7,6 +7,7 @@ use serde_json::json;
 use super::cluster::{APP, Role::*};
 use super::{Nemesis, disks};
 use crate::history::Event;
+use crate::record::NEIGHBOUR;
 
 /// A large value, which is in no ledger, rots on every replica. Its id is written to in another family, both before
 /// and after it is deleted.
@@ -40,14 +41,34 @@ pub fn lose_id(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 /// Runs `hence storage lost | hence storage delete --spans -`.
-pub fn delete_lost(Nemesis { cluster, recording, .. }: &Nemesis) -> Result<()> {
+pub fn delete_lost(Nemesis { cluster, recording, clients, .. }: &Nemesis) -> Result<()> {
     let spans = cluster.hence(&["storage", "lost"])?;
     if spans.trim().is_empty() {
         return Ok(());
     }
     let began = recording.now();
+    clients.listing().owe();
     let words = ["storage", "delete", "--with-later-writes", "--spans"].into_iter().chain(spans.lines());
     let outcome = cluster.hence(&Vec::from_iter(words));
     recording.add(&Event::Deletion(began..recording.now()));
+    outcome.map(drop)
+}
+
+/// Gives the stream its receiver's ids if a deletion has stopped it, as `docs/guide/changes.md` says.
+pub fn list_ids(Nemesis { cluster, clients, .. }: &Nemesis) -> Result<()> {
+    let listing = clients.listing();
+    if !listing.is_owed() {
+        return Ok(());
+    }
+    let read = json!({"name": "rows", "shard": 0, "after": null, "limit": 1}).to_string();
+    let outcome = cluster.insist(|cluster| match cluster.hence(&["call", NEIGHBOUR, "$index/read", &read]) {
+        Err(error) if format!("{error:#}").contains("--ids FILE") => {
+            let (file, ids) = (cluster.folder.join("ids"), listing.ids(clients.name()));
+            std::fs::write(&file, String::from_iter(ids.iter().map(|id| format!("{}\n", json!(id)))))?;
+            cluster.hence(&["changes", NEIGHBOUR, "rows", "--ids", &file.to_string_lossy()])
+        }
+        outcome => outcome,
+    });
+    listing.note_given();
     outcome.map(drop)
 }

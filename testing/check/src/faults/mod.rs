@@ -114,6 +114,9 @@ impl<'a> Nemesis<'a> {
         let whole = self.verify(kind.whole_within);
         // Without this, one fault's outage would be put down to the next.
         self.wait_for_service(healed);
+        if let Err(error) = losses::list_ids(self) {
+            self.recording.add(&Event::Mishap(format!("{}: {error:#}", kind.name)));
+        }
         self.pause(1.0..2.0);
         if !whole || self.waited_since(healed) > Duration::from_micros(LONGEST_STALL) {
             self.recording.add(&Event::Mishap(format!("the run was cut short after `{}`", kind.name)));

@@ -96,6 +96,10 @@ impl Caller {
         *self.shared.phase.lock().expect("no client panics")
     }
 
+    pub fn listing(&self) -> &super::streams::Listing {
+        &self.shared.listing
+    }
+
     pub fn recording(&self) -> &Recording {
         &self.shared.recording
     }

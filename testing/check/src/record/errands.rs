@@ -161,6 +161,10 @@ impl Errands {
         self.caller.phase()
     }
 
+    pub fn listing(&self) -> &super::streams::Listing {
+        self.caller.listing()
+    }
+
     pub fn recording(&self) -> &Recording {
         self.caller.recording()
     }

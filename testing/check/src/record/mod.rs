@@ -111,6 +111,7 @@ struct Shared {
     waiting: Mutex<BTreeMap<Id, Micros>>,
     /// When an attempt last got each status.
     statuses: Mutex<BTreeMap<u16, Micros>>,
+    listing: streams::Listing,
 }
 
 /// Running clients, as their director sees them.
@@ -135,6 +136,7 @@ impl Clients {
             phase: Mutex::new(Phase::Usual),
             waiting: Mutex::default(),
             statuses: Mutex::default(),
+            listing: streams::Listing::default(),
         });
         let (audits, mut audits_wanted) = mpsc::unbounded_channel();
         let (restored, restored_audits) = restored::Auditor::new();
@@ -199,6 +201,10 @@ impl Clients {
     /// Begins the id of every key that these clients use.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    pub fn listing(&self) -> &streams::Listing {
+        &self.shared.listing
     }
 
     pub fn receipt_life(&self) -> Duration {

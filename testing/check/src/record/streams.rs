@@ -1,7 +1,8 @@
 //! Writers who race on a row of the neighbour and then leave it, and readers of its stream who stall, forget and start afresh.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
@@ -25,10 +26,42 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// A deletion comes by a job, which is started again after 30 s if its gateway has died.
 const TO_SETTLE: Duration = Duration::from_secs(60);
 
+/// What the stream's clients share with an operator, who must list their ids after `hence storage delete`.
+#[derive(Default)]
+pub struct Listing {
+    /// The writers use the ids with this number and the one before. It is zero if there is no stream.
+    newest: AtomicU32,
+    /// Counts each time that the list has become owed, and each time that it has been given.
+    turns: AtomicU32,
+}
+
+impl Listing {
+    pub fn owe(&self) {
+        if self.newest.load(SeqCst) > 0 {
+            self.turns.fetch_or(1, SeqCst);
+        }
+    }
+
+    pub fn is_owed(&self) -> bool {
+        self.turns.load(SeqCst) % 2 == 1
+    }
+
+    pub fn note_given(&self) {
+        self.turns.fetch_add(1, SeqCst);
+    }
+
+    /// All that the receiver of the clients with this name can have.
+    pub fn ids(&self, name: &str) -> Vec<String> {
+        (0..=self.newest.load(SeqCst)).map(|number| id(name, number)).collect()
+    }
+}
+
+fn id(name: &str, number: u32) -> String {
+    format!("{name}/row/{number}")
+}
+
 pub struct Streams {
     errands: Rc<Errands>,
-    /// The writers use the ids with this number and the one before.
-    newest: Cell<u32>,
     receiver: RefCell<Receiver>,
 }
 
@@ -41,8 +74,8 @@ struct Read {
 
 impl Streams {
     pub fn open(errands: &Rc<Errands>, tasks: &mut JoinSet<()>, rng: &mut Rng) -> Rc<Streams> {
-        let (newest, receiver) = (Cell::new(1), RefCell::default());
-        let streams = Rc::new(Streams { errands: errands.clone(), newest, receiver });
+        errands.listing().newest.store(1, SeqCst);
+        let streams = Rc::new(Streams { errands: errands.clone(), receiver: RefCell::default() });
         for _ in 0..WRITERS {
             let (streams, mut rng) = (streams.clone(), rng.fork());
             tasks.spawn_local(async move {
@@ -65,7 +98,7 @@ impl Streams {
 
     /// Reads on until the receiver has what a scan finds, or that has had its time.
     pub fn audit(self: &Rc<Self>, tasks: &mut JoinSet<()>) {
-        let (streams, all) = (self.clone(), Vec::from_iter((0..=self.newest.get()).map(|it| self.id(it))));
+        let (streams, all) = (self.clone(), self.errands.listing().ids(self.errands.name()));
         tasks.spawn_local(async move {
             let (began, mut rows) = (Instant::now(), Vec::<Row>::new());
             for ids in all.chunks(IDS_A_REQUEST) {
@@ -109,8 +142,9 @@ impl Streams {
             17 => "retire",
             _ => "date",
         };
-        let id = self.id(self.newest.get() - rng.u32(..2));
-        self.newest.set(self.newest.get() + u32::from(rng.u8(..5) == 0));
+        let newest = &self.errands.listing().newest;
+        let id = id(self.errands.name(), newest.load(SeqCst) - rng.u32(..2));
+        newest.fetch_add(u32::from(rng.u8(..5) == 0), SeqCst);
         self.call::<Value>("changeRow", json!({ "id": id, "how": how, "lifeMs": rng.u16(..500) }), "").await;
     }
 
@@ -132,7 +166,7 @@ impl Streams {
         self.call::<Value>("%24index%2Fdone", arguments, &token).await.map(|(_, token)| token)
     }
 
-    /// One attempt. Only a token that a long fault has outdated may be refused for good.
+    /// One attempt. Only a token that a long fault has outdated may be refused for good, or a reader while its ids are owed.
     async fn call<T: DeserializeOwned>(
         &self,
         function: &str,
@@ -140,20 +174,20 @@ impl Streams {
         token: &str,
     ) -> Option<(T, String)> {
         let request = Request { function, arguments: &arguments.to_string(), token, ..Request::default() };
+        let listing = self.errands.listing();
+        let turns = listing.turns.load(SeqCst);
         let response = timeout(PATIENCE, self.errands.ask_neighbour(request)).await.ok()??;
+        let were_owed = listing.is_owed() || listing.turns.load(SeqCst) != turns;
         match (response.status, serde_json::from_str(&response.body)) {
             (200, Ok(result)) => return Some((result, response.token)),
             (429 | 500.., _) => {}
             _ if response.body.contains("token_too_old") => {}
+            (409, _) if were_owed && response.body.contains("stream_rewound") => {}
             (status, _) => {
                 let complaint = format!("`{function}` got {status} {}", response.body);
                 self.errands.recording().add(&Event::Mishap(complaint));
             }
         }
         None
-    }
-
-    fn id(&self, number: u32) -> String {
-        format!("{}/row/{number}", self.errands.name())
     }
 }
