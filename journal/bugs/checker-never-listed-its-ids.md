@@ -8,6 +8,6 @@
 
 **Fix.** It now takes the step once the fault has healed, if a reader is refused. A 409 is excused only from a deletion until then. The receiver must still come to have every record's last state.
 
-**Cost.** Giving the ids sends every record again, so a change that the stream had missed before that fault would go unseen.
+**Cost.** Giving the ids sends every record again, which would hide a change that the stream had missed before. A second reader saw that, so this fault now comes first in its run.
 
 **Test.** `hence-check run --only 'lose an id on every'`.

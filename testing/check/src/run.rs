@@ -128,7 +128,9 @@ fn choose_faults(options: &Run, can_partition: bool, rng: &mut Rng) -> Vec<&'sta
         kinds
     };
     let (mine, shares) = options.share;
-    (0..options.rounds).flat_map(round).skip(mine - 1).step_by(shares).collect()
+    let mut kinds = Vec::from_iter((0..options.rounds).flat_map(round).skip(mine - 1).step_by(shares));
+    kinds.sort_by_key(|kind| !kind.goes_first);
+    kinds
 }
 
 fn share(text: &str) -> Result<(usize, usize)> {

@@ -38,6 +38,8 @@ pub struct Kind {
     /// It outlasts a receipt's life, so it is left out unless that is short.
     pub outlasts_receipts: bool,
     pub in_short_form: bool,
+    /// It has a stream send everything again, which would hide what earlier faults had made it miss.
+    pub goes_first: bool,
 }
 
 pub(super) const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Result<()>) -> Kind {
@@ -50,6 +52,7 @@ pub(super) const fn fault(name: &'static str, inflict: fn(&mut Nemesis) -> Resul
         needs_namespaces: false,
         outlasts_receipts: false,
         in_short_form: false,
+        goes_first: false,
     }
 }
 
@@ -76,6 +79,10 @@ impl Kind {
 
     const fn outlasts_receipts(self) -> Kind {
         Kind { outlasts_receipts: true, ..self }
+    }
+
+    const fn first(self) -> Kind {
+        Kind { goes_first: true, ..self }
     }
 
     const fn short(self) -> Kind {
@@ -302,7 +309,7 @@ pub const KINDS: &[Kind] = &[
     fault("load ledgers, and throttle a leader", |nemesis| {
         load_ledgers(nemesis, |it| on_leader(it, throttle))
     }),
-    fault("lose an id on every replica, recover", lose_id).loses_disks(),
+    fault("lose an id on every replica, recover", lose_id).loses_disks().first(),
     fault("lose every ledger, and restore the backup elsewhere", lose_ledgers)
         .may_stop_service()
         .loses_disks(),

@@ -47,10 +47,15 @@ pub fn delete_lost(Nemesis { cluster, recording, clients, .. }: &Nemesis) -> Res
         return Ok(());
     }
     let began = recording.now();
-    clients.listing().owe();
+    let (listing, were_owed) = (clients.listing(), clients.listing().is_owed());
+    listing.owe();
     let words = ["storage", "delete", "--with-later-writes", "--spans"].into_iter().chain(spans.lines());
     let outcome = cluster.hence(&Vec::from_iter(words));
     recording.add(&Event::Deletion(began..recording.now()));
+    let is_refused = outcome.as_ref().is_err_and(|it| format!("{it:#}").contains("nothing was deleted"));
+    if is_refused && !were_owed && listing.is_owed() {
+        listing.settle();
+    }
     outcome.map(drop)
 }
 
@@ -69,6 +74,6 @@ pub fn list_ids(Nemesis { cluster, clients, .. }: &Nemesis) -> Result<()> {
         }
         outcome => outcome,
     });
-    listing.note_given();
+    listing.settle();
     outcome.map(drop)
 }

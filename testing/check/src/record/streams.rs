@@ -31,7 +31,7 @@ const TO_SETTLE: Duration = Duration::from_secs(60);
 pub struct Listing {
     /// The writers use the ids with this number and the one before. It is zero if there is no stream.
     newest: AtomicU32,
-    /// Counts each time that the list has become owed, and each time that it has been given.
+    /// Counts each time that the list has become owed, and each time that it has ceased to be.
     turns: AtomicU32,
 }
 
@@ -46,7 +46,7 @@ impl Listing {
         self.turns.load(SeqCst) % 2 == 1
     }
 
-    pub fn note_given(&self) {
+    pub fn settle(&self) {
         self.turns.fetch_add(1, SeqCst);
     }
 
