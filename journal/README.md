@@ -264,6 +264,7 @@ Begin with the first two.
 | [runs/five-hundred-machines-again](runs/five-hundred-machines-again.md) | The same evening after the relays' fixes: no wrong answer, 18% of requests refused at 3,000 nodes, and a recovery as it shrank |
 | [runs/changed-tests-at-the-limits](runs/changed-tests-at-the-limits.md) | An independent review of the tests that changed with the fixes at the limits |
 | [runs/cases-after-the-limits](runs/cases-after-the-limits.md) | The independent cases after the fixes at the limits: 135 of 138 pass, two cannot set themselves up, and one fails |
+| [runs/the-last-checks](runs/the-last-checks.md) | Records, rolls, cases, seeds and timings on the final code: no loss or wrong answer, and the limits on time that were missed |
 | [runs/a-fifth-evening](runs/a-fifth-evening.md) | The evening with 3,000 nodes and default settings, twice: no wrong answer, but calls are refused as a zone returns, leases lapse and barriers are slow |
 | [runs/a-fourth-evening](runs/a-fourth-evening.md) | The evening at a fifth of its size, after the fixes for stale relays and brokered leases: no call refused, and 22 leases that should not have lapsed |
 | [runs/a-third-evening](runs/a-third-evening.md) | The evening on 500 machines, with more cores and the fixes for a slow fleet: no wrong answer and no call failed by the growth, but leases lapse, and calls are refused as a zone returns |
