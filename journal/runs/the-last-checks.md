@@ -26,12 +26,13 @@ These ran on the release build of 5767c69c, unless a row says otherwise. Since t
 | Outages; other promises | 26 of 26; 14 of 14 | |
 | Limits | 20 of 22 | The old expiries' case fails, at 39 s. The returning zone's was too busy on six cores, and passed on twelve |
 | Bugs that were fixed earlier | 303 of 307 | One cannot set itself up any more. Three passed when run again alone |
+| Still older bugs | 25 of 25 | |
 
-Of those three, one had 447 requests refused, and one a 504, beside three other clusters on five cores. Both did the same in an earlier run of that kind. The third ended in its own set-up, with an error that was not kept.
+Of those three, one had 447 requests refused, and one a 504, beside three other clusters on five cores. Both also failed so in an earlier run of that kind. The third ended in its own set-up, with an error that was not kept.
 
 ## Seeds
 
-These are seeds from 9200000, with every focus. None of the failures lost a write or gave a wrong result. All three are open.
+Of 10,000 unused seeds from 9200000, spread over every focus, three failed. None of the failures lost a write or gave a wrong result. All three are open.
 
 | Focus and seed | What failed | Cause |
 |---|---|---|
