@@ -27,6 +27,7 @@ These ran on the release build of 5767c69c, unless a row says otherwise. Since t
 | Limits | 20 of 22 | The old expiries' case fails, at 39 s. The returning zone's was too busy on six cores, and passed on twelve |
 | Bugs that were fixed earlier | 303 of 307 | One cannot set itself up any more. Three passed when run again alone |
 | Still older bugs | 25 of 25 | |
+| Those of the above about imports, exports and moves, again on a1e52a50 | 41 of 41 | |
 
 Of those three, one had 447 requests refused, and one a 504, beside three other clusters on five cores. Both also failed so in an earlier run of that kind. The third ended in its own set-up, with an error that was not kept.
 
