@@ -12,6 +12,7 @@ These ran on the release build of 5767c69c, unless a row says otherwise. Since t
 | `hence-check run`, in three shares on eight cores | One passed. One failed only `convergence`: `verify` twice took just over its 10 s. One failed by [a fault of the check](../bugs/checker-never-listed-its-ids.md) |
 | That share again, with the check mended, on three cores | `streams` holds. It fails `progress`, for a wait of 20 s and a query of one set that took too long, and `convergence`, at 12 s |
 | The same from 424dc34a, upgraded to this build, in three shares on eight cores | **All three fail on time alone.** Two fail `progress`, with waits of up to 24 s as relays were killed under large caches, when gateways were short of CPU. Two fail `convergence`, at 10.1 to 11 s |
+| Those two faults of relays, once, on twelve cores of a quieter machine | Passed. No call waited over 0.8 s |
 | The whole check under overload, on four cores each | **All three fail `progress`.** In one, 61 of 756,000 checks failed. One was cut short after 16 faults, as a call waited 17 s. The third also met that fault of the check |
 | 20 more scenarios of faults and operators' work | All passed, on a `quick` build of 08354862 |
 | Folders, backups and exports of the four earlier releases | Their tests pass. Those of 282b1eab are folders only |
